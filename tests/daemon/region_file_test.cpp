@@ -46,12 +46,28 @@ TEST(RegionFile, AnAttachedServerHasDevicesInPlaceOfARelaysSettings) {
   server["attach"] = {"lan0", "lan1"};
   EXPECT_THAT(refusal(), testing::HasSubstr("data: it is for relays"));
   server.erase("data");
-  EXPECT_THAT(parsed(text).server(server_id(1))->attach, testing::ElementsAre("lan0", "lan1"));
+  EXPECT_THAT(parsed(text).server(server_id(1))->ports.entries, testing::ElementsAre("lan0", "lan1"));
   EXPECT_TRUE(founding_region(parsed(text)).ok());
-  for (const char* const devices : {"[]", R"("lan0")", "[7]", R"(["a", "a"])", R"(["sixteen-letters0"])"}) {
+  for (const char* const devices :
+       {"[]", R"("lan0")", "[7]", R"(["a", "a"])", R"(["sixteen-letters0"])", R"(["*"])", R"(["tap*i0"])",
+        R"(["tap**"])", R"(["lan0 "])", R"(["lan\" accept"])"}) {
     server["attach"] = json::parse(devices);
     EXPECT_THAT(refusal(), testing::HasSubstr("servers[0]: attach: ")) << devices;
   }
+}
+
+TEST(RegionFile, UplinksTakeThePlaceOfAttachAndBothTakePatterns) {
+  json text = region_with(2);
+  json& server = text["servers"][0];
+  server.erase("data");
+  server["uplinks"] = {"wan0", "enp*"};
+  const PortList ports = parsed(text).server(server_id(1))->ports;
+  EXPECT_TRUE(ports.are_uplinks);
+  for (const char* const name : {"wan0", "enp", "enp3s0"}) EXPECT_TRUE(ports.matches(name)) << name;
+  for (const char* const name : {"wan", "wan00", "en", "xenp0"}) EXPECT_FALSE(ports.matches(name)) << name;
+  server["attach"] = {"tap*"};
+  EXPECT_THAT(message_of(parse_region_file(text.dump(), "/").status()),
+              testing::HasSubstr("would pay twice"));
 }
 
 TEST(RegionFile, XdpNeedsAnAttachedDeviceAndAnother) {
@@ -63,7 +79,8 @@ TEST(RegionFile, XdpNeedsAnAttachedDeviceAndAnother) {
   server.erase("data");
   server["attach"] = {"lan0", "lan1"};
   EXPECT_THAT(parsed(text).server(server_id(1))->xdp, testing::ElementsAre("lan0", "wan0"));
-  for (const char* const devices : {"[]", "true", R"(["lan0", "lan1"])", R"(["wan0", "wan1"])"}) {
+  for (const char* const devices :
+       {"[]", "true", R"(["lan0", "lan1"])", R"(["wan0", "wan1"])", R"(["lan0", "wan*"])"}) {
     server["xdp"] = json::parse(devices);
     EXPECT_THAT(refusal(), testing::HasSubstr("servers[0]: xdp: ")) << devices;
   }

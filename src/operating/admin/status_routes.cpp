@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -220,11 +221,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "cannot write to their disks, so usage and changes are at risk", [&](const Json& node) {
     return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).disk_fails;
   });
-  name_those(servers, "bills have gaps, as members use a device that these cannot follow; see their logs",
-             [&](const Json& node) {
-               return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{}))
-                   .unproved_exit;
-             });
+  for (const FleetServer& server : overview.fleet.servers) {
+    std::string text = server.port_fault;  // Devices' names may hold any bytes.
+    std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), '?');
+    if (!text.empty()) problems.push_back(fmt::format("{}: {}", to_string(server.id), text));
+  }
   for (const OverrideMode mode : {OverrideMode::kEvenShares, OverrideMode::kForwardAll}) {
     name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
                [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });

@@ -31,7 +31,7 @@ void describe_nodes(Instant now, const Region& region, const LeaseService& lease
                              .override = fresh ? record.override : Override{},
                              .idle = record.idle,
                              .disk_fails = fresh && record.disk_fails,
-                             .unproved_exit = fresh && record.unproved_exit,
+                             .port_fault = fresh ? record.port_fault : "",
                              .policy_in_use = fresh ? record.policy_in_use : OutagePolicy::kStop,
                              .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt,
                              .is_reached = lease.reach().count_reaching(now, region.replicas, entry.id) > 0});

@@ -4,6 +4,7 @@
 
 #include "lease/timing.h"
 #include "node/server_parts.h"
+#include "wire/features.h"
 #include "wire/schema.h"
 
 namespace tidegate {
@@ -170,8 +171,11 @@ void ServerNode::note_message_arriving(Instant at) { parts_->feed.note_answer_ar
 
 void ServerNode::set_can_send(bool can_send) { parts_->can_send = can_send; }
 
-void ServerNode::set_unproved_exit(bool has_one) {
-  parts_->lease.set_unproved_exit(has_one && parts_->feed.loaded() && region().level >= kSecondLevel);
+void ServerNode::set_port_fault(std::string_view text) {
+  constexpr std::size_t kLongest = 300;  // It goes with every heartbeat.
+  const Level level = parts_->feed.loaded() ? region().level : kFirstLevel;
+  parts_->lease.set_port_fault(!text.empty() && level >= kSecondLevel,
+                               has(level, kNamedPortFaults) ? text.substr(0, kLongest) : "");
 }
 
 void ServerNode::set_can_store(bool can_store) { parts_->can_store = can_store; }

@@ -93,8 +93,8 @@ class ServerNode {
   // A server that cannot send to its next hop is not ready, whatever else holds.
   void set_can_send(bool can_send);
 
-  // For `status`: members have lately used a device whose packets the server cannot follow.
-  void set_unproved_exit(bool has_one);
+  // For `status`: what is wrong with an attached server's ports, or nothing. Call it in every turn.
+  void set_port_fault(std::string_view text);
 
   // Whether its usage reaches its disk. It only tells the replicas, for `status`.
   void set_can_store(bool can_store);

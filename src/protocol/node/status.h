@@ -59,7 +59,7 @@ struct FleetServer {
   Override override;
   Duration idle{};  // How long it has been cordoned with no packet arriving.
   bool disk_fails = false;
-  bool unproved_exit = false;
+  std::string port_fault;  // As the server has sent it.
   OutagePolicy policy_in_use = OutagePolicy::kStop;
   std::optional<Level> newest_level;  // That its program knows, if it has been heard lately.
   bool is_reached = false;            // By any replica, as far as each has lately said.

@@ -12,4 +12,7 @@ struct Feature {
 
 [[nodiscard]] constexpr bool has(Level level, Feature feature) { return level >= feature.since; }
 
+// An attached server's heartbeats say in words what is wrong with its ports.
+inline constexpr Feature kNamedPortFaults{kThirdLevel};
+
 }  // namespace tidegate

@@ -83,12 +83,16 @@ class Fields {
   std::string place_;
 };
 
-std::vector<std::string> read_devices(const Fields& node, const char* field) {
+std::vector<std::string> read_devices(const Fields& node, const char* field, bool takes_patterns) {
   std::vector<std::string> names;
   for (const json& device : node.get(field, json::value_t::array, "a list of devices")) {
     const std::string name = device.is_string() ? device.get<std::string>() : "";
-    if (name.empty() || name.size() >= IFNAMSIZ)
-      node.refuse(field, device.dump() + " is not the name of a device");
+    const std::size_t length = name.size() - (takes_patterns && PortList::is_pattern(name) ? 1 : 0);
+    // Linux takes no slash, colon or space in a name, and nftables can match no quote or backslash.
+    if (length == 0 || length >= IFNAMSIZ || name.find_first_of("*/: \t\n\"\\") < length) {
+      node.refuse(field, device.dump() + " is not the name of a device" +
+                             (takes_patterns ? ", nor the start of one and then `*`" : ""));
+    }
     if (std::ranges::count(names, name) > 0) node.refuse(field, name + " is listed twice");
     names.push_back(name);
   }
@@ -96,21 +100,26 @@ std::vector<std::string> read_devices(const Fields& node, const char* field) {
 }
 
 RegionFile::Server read_attached_server(const json& entry, const Fields& node, NodeId id) {
-  for (const char* const name : {"data", "next_hop", "ingress_next_hop", "inner_mtu"}) {
-    if (entry.contains(name)) node.refuse(name, "it is for relays, and this server has `attach`");
-  }
   RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
+  PortList& ports = server.ports;
+  ports.are_uplinks = entry.contains("uplinks");
+  if (ports.are_uplinks && entry.contains("attach"))
+    node.refuse("uplinks", "this server has `attach` too, so packets would pay twice: keep one of the two");
+  for (const char* const name : {"data", "next_hop", "ingress_next_hop", "inner_mtu"}) {
+    if (entry.contains(name))
+      node.refuse(name, fmt::format("it is for relays, and this server has `{}`", ports.setting()));
+  }
   server.threads = node.number("threads", 0, 1, RegionFile::kMostAttachedThreads);
-  server.attach = read_devices(node, "attach");
+  ports.entries = read_devices(node, ports.setting(), /*takes_patterns=*/true);
   server.zone = node.zone();
-  if (server.attach.empty()) node.refuse("attach", "at least one device is needed");
+  if (ports.entries.empty()) node.refuse(ports.setting(), "at least one device is needed");
   if (!entry.contains("xdp")) return server;
-  server.xdp = read_devices(node, "xdp");
-  const auto is_attached = [&](const std::string& name) {
-    return std::ranges::count(server.attach, name) > 0;
-  };
-  if (std::ranges::none_of(server.xdp, is_attached) || std::ranges::all_of(server.xdp, is_attached))
-    node.refuse("xdp", "name the devices on both sides: at least one of `attach`, and one other");
+  server.xdp = read_devices(node, "xdp", /*takes_patterns=*/false);
+  const auto is_port = [&](const std::string& name) { return ports.matches(name); };
+  if (std::ranges::none_of(server.xdp, is_port) || std::ranges::all_of(server.xdp, is_port)) {
+    node.refuse("xdp", fmt::format("name the devices on both sides: at least one of `{}`, and one other",
+                                   ports.setting()));
+  }
   return server;
 }
 
@@ -130,12 +139,12 @@ void read_nodes(const Fields& top, RegionFile& file) {
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
                       {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads",
-                       "inner_mtu", "attach", "xdp", "zone"});
-    if (entry.contains("attach")) {
+                       "inner_mtu", "attach", "uplinks", "xdp", "zone"});
+    if (entry.contains("attach") || entry.contains("uplinks")) {
       file.servers.push_back(read_attached_server(entry, node, node.id(Role::kServer, taken)));
       continue;
     }
-    if (entry.contains("xdp")) node.refuse("xdp", "it is for a server that has `attach`");
+    if (entry.contains("xdp")) node.refuse("xdp", "it is for a server that has `attach` or `uplinks`");
     file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),

@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/region.h"
+#include "daemon/port_list.h"
 #include "packet/unfinished.h"
 
 namespace tidegate {
@@ -38,10 +39,10 @@ struct RegionFile {
     // On an attached server they take the packets that wait, and 0 leaves it to the number of processors.
     std::uint32_t threads = 1;
     std::uint32_t inner_mtu = kSafeInnerMtu;  // What offloaded TCP is cut to.
-    // The devices that face the members, on an attached server, which then has no `data` and no next hop. It
+    // `attach` or `uplinks`, on an attached server, which then has no `data` and no next hop. That
     // needs no tunnel, and under half of a relay's CPU. None by default, as it needs privileges and stops the
     // machine's forwarding when it dies. Set it on a Linux router. See journal/kernel-path.md.
-    std::vector<std::string> attach;
+    PortList ports;
     std::string zone;
 
     // The devices between which it forwards in the driver, for a fraction of the CPU (journal/xdp.md). None

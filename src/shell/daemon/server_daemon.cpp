@@ -149,7 +149,7 @@ bool is_stopped_within_a_second() {
 
 absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor) {
   TIDEGATE_TRY(file.server(self).status());
-  if (RegionFile resolved = file; !entry_of(resolved, self).attach.empty())
+  if (RegionFile resolved = file; !entry_of(resolved, self).ports.entries.empty())
     return attach::run(resolved, entry_of(resolved, self), supervisor);
   for (std::optional<Restart> restart;;) {
     absl::Status status = run_relay(file, self, supervisor, restart);

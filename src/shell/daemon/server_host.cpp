@@ -133,7 +133,7 @@ absl::Status ServerHost::open_health_port(const std::string& address) {
 void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message) {
   if (!node_->admits(now, from, message)) return;
   if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
-  if (message.has_gateways()) return take_gateways_(from, message);
+  if (message.has_gateways()) return;  // From a server of 0.5.0.
   if (message.has_feed() && copy_feed_) copy_feed_(from, message);
   node_->receive(now, from, message);
   reminders_->follow_node();

@@ -53,11 +53,6 @@ class ServerHost {
   [[nodiscard]] Outbox& outbox() { return outbox_; }
   [[nodiscard]] const Keyring& keys() const { return control_->transport().keys(); }
 
-  // For an attached server. Others ignore those messages.
-  void give_gateways_to(std::function<void(NodeId from, const wire::Envelope&)> take) {
-    take_gateways_ = std::move(take);
-  }
-
   // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
   // released packets, unless it has workers, and then call flush().
   void serve(Instant latest);
@@ -131,7 +126,6 @@ class ServerHost {
   std::optional<ControlPort> control_;
   OutboxSwitch outbox_;
   std::function<void(NodeId, const wire::Envelope&)> copy_feed_;
-  std::function<void(NodeId, const wire::Envelope&)> take_gateways_ = [](NodeId, const wire::Envelope&) {};
   std::filesystem::path directory_;
   std::optional<store::TakenHandover> handover_;  // Until the node gets it.
   Instant handover_taken_at_;

@@ -47,8 +47,7 @@ std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
 // Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
 bool is_urgent(const wire::Envelope& message) {
   if (!message.has_consensus())
-    return message.has_lease() || message.has_slice() || message.has_address_check() ||
-           message.has_parcel() || message.has_gateways();
+    return message.has_lease() || message.has_slice() || message.has_address_check() || message.has_parcel();
   return !keeps_its_order(message.consensus());
 }
 

@@ -64,7 +64,10 @@ class LeaseClient {
 
   // Only passed on, for operators: how long a cordoned server has had no packet.
   void set_disk_fails(bool fails) { context_.disk_fails = fails; }
-  void set_unproved_exit(bool has_one) { context_.unproved_exit = has_one; }
+  void set_port_fault(bool has_one, std::string_view text) {
+    context_.has_port_fault = has_one;
+    context_.port_fault = text;
+  }
   void set_idle(Duration idle) { context_.idle = idle; }
 
   // For a planned stop: the lease runs out within L.

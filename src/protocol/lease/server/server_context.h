@@ -22,7 +22,8 @@ struct ServerContext {
   Duration idle{};                   // Likewise.
   bool outage_on_disk = false;       // Likewise.
   bool disk_fails = false;           // Likewise.
-  bool unproved_exit = false;        // Likewise.
+  bool has_port_fault = false;       // Likewise.
+  std::string port_fault;            // Likewise.
   bool wants_attestation = false;    // Likewise.
   Override override;                 // Likewise.
   OutagePolicy policy_in_use{};      // Likewise.

@@ -291,7 +291,9 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.lease_state = known ? static_cast<LeaseState>(heartbeat.lease_state()) : LeaseState::kStarting;
   record.idle = heartbeat.idle_ms() * 1ms;
   record.disk_fails = heartbeat.disk_fails();
-  record.unproved_exit = heartbeat.unproved_exit();
+  record.port_fault = heartbeat.port_fault();
+  if (record.port_fault.empty() && heartbeat.unproved_exit())
+    record.port_fault = "its devices have a fault, see its log";
   record.ready = heartbeat.ready();
   record.vouched = heartbeat.vouched();
   record.outage_on_disk = heartbeat.outage_on_disk();

@@ -50,7 +50,7 @@ struct ServerRecord {
   LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
   bool disk_fails = false;
-  bool unproved_exit = false;
+  std::string port_fault;
   bool ready = false;
   bool vouched = false;
   bool outage_on_disk = false;

@@ -8,6 +8,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status.h"
+#include "daemon/attach/attachment.h"
 #include "daemon/attach/devices.h"
 #include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/pins.h"
@@ -22,11 +23,12 @@
 namespace tidegate::attach {
 namespace {
 
-absl::StatusOr<DeviceNames> attached_names(const RegionFile& file, NodeId self) {
+absl::StatusOr<PortList> ports_of(const RegionFile& file, NodeId self) {
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
-  if (entry.attach.empty())
-    return absl::InvalidArgumentError(to_string(self) + " has no `attach` in the configuration file");
-  return entry.attach;
+  if (entry.ports.entries.empty())
+    return absl::InvalidArgumentError(to_string(self) +
+                                      " has no `attach` or `uplinks` in the configuration file");
+  return entry.ports;
 }
 
 // A packet that waits costs as much as four that the kernel forwards. So one thread for eight processors
@@ -86,24 +88,22 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   const std::optional<store::TakenHandover> handover = store::take_handover(directory);
   TIDEGATE_ASSIGN(const std::string tap_prefix,
                   unused_tap_prefix(entry.id, [&] { return predecessor.has_hung_up(); }));
-  TIDEGATE_TRY(resolve_devices(entry.attach));
-  TIDEGATE_TRY(resolve_devices(entry.xdp));
+  resolve_names(entry.ports.entries);
+  resolve_names(entry.xdp);
   TIDEGATE_TRY(check_can_open_programs());
   if (!predecessor.exists()) unpin_unused();  // Or starts that keep failing would fill the memory.
-  // The machine has been detached, or has booted without the barrier.
-  const bool is_open = !predecessor.exists() && !has_barrier_tables();
-  if (is_open) {
-    if (const absl::Status status = mark_path_open(directory); !status.ok())
-      spdlog::warn("its bills may lack a gap for the time since its stop: {}", message_of(status));
-  }
   bool is_attached = false;
   const absl::Cleanup unpin = [&] {
     if (!is_attached) unpin_own();
   };
-  TIDEGATE_ASSIGN(const Program program, Program::load(/*has_uplinks=*/false));
-  Attachment attachment(program, entry.attach, entry.xdp);
-  TIDEGATE_TRY(attachment.prepare());
-  if (is_open) TIDEGATE_TRY(attachment.try_out_exits());
+  TIDEGATE_ASSIGN(const Program program, Program::load(entry.ports.are_uplinks));
+  Attachment attachment(program, entry.ports, entry.xdp);
+  TIDEGATE_TRY(attachment.prepare(predecessor.exists()));
+  // Without a barrier, the machine has been detached, or has booted so.
+  if (!predecessor.exists() && (!has_barrier_tables() || attachment.has_been_open())) {
+    if (const absl::Status status = mark_path_open(directory); !status.ok())
+      spdlog::warn("its bills may lack a gap for the time since its stop: {}", message_of(status));
+  }
   const std::uint32_t threads = program.shared->tap_threads = count_threads(entry);
   KernelCores kernel(program);
   std::vector<Taps> taps;
@@ -144,6 +144,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     std::future<void> stopping;  // That thread may be waiting for nft or the kernel, and traffic must not.
     const auto each_turn = [&] {
       is_attached = true;
+      host.node().set_port_fault(attachment.faults().summary());
       if (attachment.has_begun()) caller.tell_of_success();
       service.turn(host, process, successor);
       successor_port.turn(service.is_restarting());
@@ -168,8 +169,9 @@ absl::Status close_usage_by_file(const std::filesystem::path& region_file, std::
   std::vector<NodeId> candidates;
   for (const RegionFile::Server& server : file.servers) {
     std::error_code ignored;
-    if (self ? server.id == *self
-             : !server.attach.empty() && std::filesystem::exists(file.directory_of(server.id), ignored))
+    if (self
+            ? server.id == *self
+            : !server.ports.entries.empty() && std::filesystem::exists(file.directory_of(server.id), ignored))
       candidates.push_back(server.id);
   }
   if (candidates.size() != 1)
@@ -184,7 +186,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
 }
 
 absl::Status reload(const RegionFile& file, NodeId self) {
-  TIDEGATE_TRY(attached_names(file, self).status());
+  TIDEGATE_TRY(ports_of(file, self).status());
   TIDEGATE_ASSIGN(std::optional<Caller> caller, Caller::leave_waiting());
   if (!caller) return absl::OkStatus();
   RegionFile resolved = file;
@@ -193,9 +195,9 @@ absl::Status reload(const RegionFile& file, NodeId self) {
 }
 
 absl::Status close_devices(const RegionFile& file, NodeId self) {
-  TIDEGATE_ASSIGN(const DeviceNames names, attached_names(file, self));
-  const bool was_open = !has_barrier_tables() && is_any_up_without_programs(names);
-  TIDEGATE_TRY(ensure_barrier(names));
+  TIDEGATE_ASSIGN(const PortList ports, ports_of(file, self));
+  const bool was_open = !has_barrier_tables() && is_any_up_without_programs(ports);
+  TIDEGATE_TRY(ensure_barrier(ports));
   if (std::error_code ignored; !was_open || !std::filesystem::exists(file.directory_of(self), ignored))
     return absl::OkStatus();
   if (const absl::Status status = close_usage(file, self, std::nullopt); !status.ok())

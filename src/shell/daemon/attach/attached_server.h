@@ -10,7 +10,7 @@
 // A server that polices the plain IP which its machine forwards: see docs/attaching.md.
 namespace tidegate::attach {
 
-// As run_server(), for an entry with `attach`. The devices keep their programs when it returns.
+// As run_server(), for an entry with `attach` or `uplinks`. The devices keep their programs when it returns.
 // `entry` is one of the servers in `file`, and its names are replaced by their addresses.
 [[nodiscard]] absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor);
 

@@ -10,11 +10,10 @@
 
 #include <algorithm>
 #include <array>
-#include <ranges>
 
 #include "absl/strings/match.h"
+#include "absl/strings/str_split.h"
 #include "base/status.h"
-#include "daemon/attach/traits.h"
 #include "net/fd.h"
 #include "net/secrets.h"
 
@@ -27,8 +26,7 @@ constexpr const char* kRemoval =
     "add table inet tidegate; delete table inet tidegate; "
     "add table bridge tidegate; delete table bridge tidegate\n";
 
-constexpr std::uint32_t kCopysPriority = 0x7500'0000;
-constexpr std::uint32_t kBarredPriority = 0x7700'0000;
+constexpr const char* kForUplinks = " for uplinks";  // In the rules' comment.
 
 std::string chain(std::string_view name, std::string_view hook, std::string_view rules) {
   return fmt::format("chain {} {{ type filter hook {} priority -300; {} }};\n", name, hook, rules);
@@ -38,91 +36,70 @@ std::string chain(std::string_view name, std::string_view hook, std::string_view
 std::string number_of(int device) { return fmt::format(R"("{:0{}}")", device, IFNAMSIZ); }
 
 // No set may be empty, and no device has the index 0.
-std::string list_of(const std::set<int>& devices) {
+std::string list_of(const DeviceSet& devices) {
   std::vector<std::string> numbers;
   std::ranges::transform(devices, std::back_inserter(numbers), number_of);
   return devices.empty() ? number_of(0) : fmt::format("{{ {} }}", fmt::join(numbers, ","));
 }
 
-std::string names_in(const Barrier& barrier) {
-  return fmt::format(R"({{ "{}" }})", fmt::join(std::views::keys(barrier.attached), R"(",")"));
+// Rules that end with `rest`, for the devices whose names are on the list. `side` is "iif", "oif" or "meta
+// sdif". Before version 1.0.3, nft takes no pattern in a set.
+std::string by_name(const PortList& ports, std::string_view side, std::string_view rest) {
+  std::vector<std::string> names;
+  std::string patterns;
+  for (const std::string& entry : ports.entries) {
+    if (!PortList::is_pattern(entry)) names.push_back(entry);
+    if (PortList::is_pattern(entry)) patterns += fmt::format(R"({}name "{}" {}; )", side, entry, rest);
+  }
+  if (names.empty()) return patterns;
+  return fmt::format(R"({}name {{ "{}" }} {}; {})", side, fmt::join(names, R"(",")"), rest, patterns);
 }
 
-std::set<int> attached_in(const Barrier& barrier) {
-  std::set<int> attached;
-  for (const auto& [name, index] : barrier.attached) attached.insert(index);
-  return attached;
-}
-
-// Members' packets meet only the first two rules.
+// Packets that cross a port meet only the first two rules.
 std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
-  const std::set<int> attached = attached_in(barrier);
-  std::set<int> exits = barrier.exits;
-  exits.insert(attached.begin(), attached.end());
   return fmt::format(
-      "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; "
-      "iifname {3} drop; oifname {3} drop; iif != {2} drop; oif != {2} drop comment \"{4}\";",
-      list_of(attached), list_of(exits), list_of(barrier.seen), names_in(barrier), stamp);
+      "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; {3}{4}"
+      "iif != {2} drop; oif != {2} drop comment \"{5}{6}\";",
+      list_of(barrier.policed), list_of(barrier.with_programs), list_of(barrier.seen),
+      by_name(barrier.ports, "iif", "drop"), by_name(barrier.ports, "oif", "drop"), stamp,
+      barrier.ports.are_uplinks ? kForUplinks : "");
 }
 
 // To the firewall, a packet from a VRF's device comes in by the VRF. Only `sdif` is the device, and 0 for
 // others.
 std::string vrf_rules(const Barrier& barrier) {
   if (!barrier.has_vrf) return {};
-  std::set<int> open = barrier.seen;
+  DeviceSet open = barrier.seen;
   for (const int device : barrier.shut) open.erase(device);
   open.insert(0);
-  return fmt::format("meta sdif != {} drop; meta sdif != {} meta sdifname {} drop; ", list_of(open),
-                     list_of(attached_in(barrier)), names_in(barrier));
+  return fmt::format("meta sdif != {} drop; ", list_of(open)) +
+         by_name(barrier.ports, "meta sdif", fmt::format("meta sdif != {} drop", list_of(barrier.policed)));
 }
 
-// For the machine's own packets: see kBarredPriority. `side` is "iif", "meta sdif" or "oif".
-std::string tunnel_rules(const Barrier& barrier, std::string_view side) {
-  const bool is_incoming = side != "oif";
-  return fmt::format(R"({0} != {1} {0}name {2} meta priority {3} "{4:x}:0" {5}; )", side,
-                     list_of(attached_in(barrier)), names_in(barrier), is_incoming ? "set" : "",
-                     kBarredPriority >> 16U, is_incoming ? "" : "drop");
-}
-
-// A new port passes only the machine's own IP to and from its bridge, which relies on the programs of its
-// ports for caps and bills.
+// A bridge's new port passes only the machine's own IP to and from the bridge. The rules for routing would
+// see only the bridge.
 std::string port_chains(const Barrier& barrier) {
   if (barrier.own_addresses.empty()) return {};
   std::string ipv4 = "0.0.0.0, 224.0.0.0/24, 255.255.255.255";
   std::string ipv6 = "::, fe80::/10, ff02::/16";
   for (const Prefix& prefix : barrier.own_addresses)
     (prefix.base.family == Family::kIpv4 ? ipv4 : ipv6) += ", " + to_string(prefix);
-  const auto only_own = [](const std::string& ports, const char* end) {
-    return fmt::format(
-        "{0} meta protocol ip ip {1} != @own4 drop; {0} meta protocol ip6 ip6 {1} != @own6 drop; ", ports,
-        end);
-  };
-  const auto rules = [&](const char* port, const char* end) {
-    std::string text = only_own(fmt::format("{} != {}", port, list_of(barrier.seen)), end);
-    for (const auto& [name, index] : barrier.attached)
-      text += only_own(fmt::format(R"({0} != {1} {0}name "{2}")", port, number_of(index), name), end);
-    return text + tunnel_rules(barrier, port);
+  const auto chains = [&](const char* hook, const char* side, const char* end) {
+    const std::string only_own = fmt::format(
+        "chain own_{0} {{ meta protocol ip ip {1} != @own4 drop; meta protocol ip6 ip6 {1} != @own6 drop; "
+        "}};\n",
+        hook, end);
+    const std::string rules = fmt::format("{0} {1} accept; {0} != {2} goto own_{3}; ", side,
+                                          list_of(barrier.policed), list_of(barrier.seen), hook);
+    return only_own + chain(fmt::format("ports_{}", hook), hook,
+                            rules + by_name(barrier.ports, side, fmt::format("goto own_{}", hook)));
   };
   const auto set = [](int version, const std::string& elements) {
     return fmt::format(
         "set own{0} {{ type ipv{0}_addr; flags interval; auto-merge; elements = {{ {1} }}; }};\n", version,
         elements);
   };
-  return set(4, ipv4) + set(6, ipv6) + chain("from_ports", "input", rules("iif", "daddr")) +
-         chain("to_ports", "output", rules("oif", "saddr"));
-}
-
-// The firewall sends a copy as if it were the machine's own packet, but of no socket.
-std::string copy_chain(const Barrier& barrier) {
-  if (barrier.collectors.empty()) return {};
-  std::string rules = "meta skuid >= 0 accept; ";
-  for (const Address& collector : barrier.collectors) {
-    rules += fmt::format(
-        "meta nfproto {0} rt {1} nexthop {2} {1} daddr != {2} meta priority set \"{3:x}:0\"; ",
-        collector.family == Family::kIpv4 ? "ipv4" : "ipv6", collector.family == Family::kIpv4 ? "ip" : "ip6",
-        to_string(collector), kCopysPriority >> 16U);
-  }
-  return chain("copies", "output", rules);
+  return set(4, ipv4) + set(6, ipv6) + chains("input", "iif", "daddr") + chains("output", "oif", "saddr");
 }
 
 std::string contents_of(const Fd& file) {
@@ -163,20 +140,11 @@ absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::
 // `first` are the commands that come before the tables.
 absl::Status write(std::string_view first, const Barrier& barrier, std::string_view stamp,
                    Run run = Run::kReal) {
-  for (const auto& [name, index] : barrier.attached) {
-    if (name.find_first_of("\"*\\") != std::string::npos)
-      return absl::InvalidArgumentError("nftables cannot match the name " + name);
-  }
   const std::string rules = forwarding_rules(barrier, stamp);
   const std::string shut =
       barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
-  const std::string from_tunnels =
-      tunnel_rules(barrier, "iif") + (barrier.has_vrf ? tunnel_rules(barrier, "meta sdif") : "");
   return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
-                             chain("barrier", "forward", shut + vrf_rules(barrier) + rules) +
-                                 chain("from_tunnels", "input", from_tunnels) +
-                                 chain("to_tunnels", "output", tunnel_rules(barrier, "oif")) +
-                                 copy_chain(barrier),
+                             chain("barrier", "forward", shut + vrf_rules(barrier) + rules),
                              chain("barrier", "forward", rules), port_chains(barrier)),
                  run)
       .status();
@@ -190,30 +158,28 @@ std::string list_tables_with(std::string_view text) {
   return absl::StrContains(bridged, std::string(text)) ? routed + bridged : std::string();
 }
 
-Barrier closed_for(const std::vector<std::string>& names) {
-  Barrier closed;
-  for (const std::string& name : names) closed.attached[name] = 0;
-  return closed;
-}
-
 }  // namespace
 
-absl::Status check_barrier(const std::vector<std::string>& names) {
-  return write(kRemoval, closed_for(names), "closed", Run::kDry);
-}
+absl::Status check_barrier(const PortList& ports) { return write(kRemoval, {ports}, "closed", Run::kDry); }
 
 // Creating fails if a running daemon has been quicker, and so never takes the place of its barrier.
-absl::Status ensure_barrier(const std::vector<std::string>& names) {
+absl::Status ensure_barrier(const PortList& ports) {
   const absl::Status created =
-      write("create table inet tidegate; create table bridge tidegate\n", closed_for(names), "closed");
+      write("create table inet tidegate; create table bridge tidegate\n", {ports}, "closed");
   if (created.ok() || !list_tables_with(" drop").empty()) return absl::OkStatus();
-  return write(kRemoval, closed_for(names), "closed");
+  return write(kRemoval, {ports}, "closed");
 }
 
-bool was_attached(const std::string& name) {
-  const std::string rules = list_tables_with("stamp ");
-  const std::size_t start = std::min(rules.find("iifname "), rules.size());
-  return absl::StrContains(rules.substr(start, rules.find('\n', start) - start), '"' + name + '"');
+EarlierBarrier read_barrier() {
+  const std::string rules = list_tables_with(" drop");
+  std::set<std::string> entries;
+  for (const absl::string_view line : absl::StrSplit(rules, '\n')) {
+    if (!absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "iifname ")) continue;
+    const std::vector<std::string> parts = absl::StrSplit(line, '"');
+    for (std::size_t quoted = 1; quoted < parts.size(); quoted += 2) entries.insert(parts[quoted]);
+  }
+  return {{{entries.begin(), entries.end()}, absl::StrContains(rules, kForUplinks)},
+          absl::StrContains(rules, "stamp ")};
 }
 
 bool has_barrier_tables() { return absl::StrContains(run_nft("list tables").value_or(""), " tidegate\n"); }
@@ -226,13 +192,7 @@ absl::Status BarrierKeeper::keep(const Barrier& wanted, bool has_firewall_change
     return absl::OkStatus();
   in_force_.reset();
   const std::string stamp = fmt::format("stamp {:016x}", random_seed());
-  if (absl::Status status = write(kRemoval, wanted, stamp); !status.ok()) {
-    Barrier plain = wanted;
-    plain.collectors.clear();
-    if (plain == wanted) return status;
-    TIDEGATE_TRY(write(kRemoval, plain, stamp));
-    spdlog::warn("the firewall's copies may be billed here: {}", message_of(status));
-  }
+  TIDEGATE_TRY(write(kRemoval, wanted, stamp));
   listing_ = list_tables_with(stamp);
   if (!listing_.empty()) in_force_ = wanted;
   return absl::OkStatus();

@@ -1,43 +1,46 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "absl/status/status.h"
 #include "base/address.h"
+#include "daemon/attach/layout.h"
+#include "daemon/port_list.h"
 
 // A program can be attached only to a device that exists, and by then that may be forwarding. So nftables
 // rules, the barrier, stop all routing and bridging through any device that the daemon has not seen: it may
-// be an attached one, or be stacked on one. They pass the machine's own packets. These functions run nft(8).
+// be a port, or lie on one. They pass the machine's own packets. These functions run nft(8).
 namespace tidegate::attach {
 
 struct Barrier {
-  std::map<std::string, int> attached;  // For each name, the index of the device that has the programs, or 0.
-  std::set<int> exits;                  // The other devices that have an exit program.
-  std::set<int> seen;                   // All of those, and the devices that can have none.
-  std::set<int> shut;                   // Attached devices through which nothing is routed all the same.
-  bool has_vrf = false;                 // Among those seen.
+  PortList ports;
+  DeviceSet policed;        // The ports that have their programs.
+  DeviceSet with_programs;  // Those, and the other devices that have theirs.
+  DeviceSet seen;           // All of those, and the devices that can have none.
+  DeviceSet shut;           // Nothing is routed through these all the same.
+  bool has_vrf = false;     // Among those seen.
 
   // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's own
   // packets from routed ones. Empty on a machine without bridges.
   std::set<Prefix> own_addresses;
 
-  std::set<Address> collectors;  // See collectors.h.
-
   bool operator==(const Barrier&) const = default;
 };
 
-// Fails unless nft would take a barrier for those devices. It changes nothing.
-[[nodiscard]] absl::Status check_barrier(const std::vector<std::string>& names);
+// Fails unless nft would take a barrier for those ports. It changes nothing.
+[[nodiscard]] absl::Status check_barrier(const PortList& ports);
 
 // Makes a barrier that stops everything, unless there is a barrier already.
-[[nodiscard]] absl::Status ensure_barrier(const std::vector<std::string>& names);
+[[nodiscard]] absl::Status ensure_barrier(const PortList& ports);
 
-// Whether a daemon has run with that attached device since the barrier was put up.
-[[nodiscard]] bool was_attached(const std::string& name);
+// What the barrier that is up was made for.
+struct EarlierBarrier {
+  PortList ports;           // None if there is no barrier. The entries are in no order.
+  bool is_daemons = false;  // A daemon has run with them since the machine booted.
+};
+[[nodiscard]] EarlierBarrier read_barrier();
 
 [[nodiscard]] bool has_barrier_tables();
 [[nodiscard]] absl::Status remove_barrier();

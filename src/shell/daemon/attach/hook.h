@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "absl/status/statusor.h"
@@ -13,6 +14,9 @@ namespace tidegate::attach {
 // process ends.
 struct Hook {
   enum class Side : std::uint8_t { kIncoming, kOutgoing };
+
+  // In the order in which a daemon takes them over. An earlier one's outgoing programs drop its packets.
+  static constexpr std::array kSides = {Side::kOutgoing, Side::kIncoming};
 
   // Puts the program before all others. It replaces an earlier one of tidegate's atomically. If it is there
   // already, but behind another, it is moved, and `stand_in` takes its packets for those few milliseconds.

@@ -11,8 +11,8 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/status.h"
-#include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
+#include "daemon/attach/links.h"
 #include "daemon/attach/pins.h"
 #include "daemon/process.h"
 #include "daemon/server_host.h"

@@ -1,5 +1,6 @@
 #include "daemon/attach/own_addresses.h"
 
+#include <bpf/bpf.h>
 #include <linux/rtnetlink.h>
 #include <sys/socket.h>
 
@@ -15,24 +16,6 @@ using netlink::find_attribute;
 Prefix prefix_of(std::uint8_t number, std::string_view bytes, std::uint8_t length) {
   const auto base = netlink::value_of<std::array<std::byte, 16>>(bytes);
   return {load_address(number == AF_INET ? Family::kIpv4 : Family::kIpv6, base.data()), length};
-}
-
-}  // namespace
-
-absl::StatusOr<std::vector<DeviceAddress>> list_device_addresses() {
-  std::vector<DeviceAddress> addresses;
-  const auto take = [&](const ifaddrmsg& header, std::string_view attributes) {
-    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return;
-    const std::string_view local =
-        find_attribute(attributes, IFA_LOCAL);  // With it, the other is the peer's.
-    Prefix subnet =
-        prefix_of(header.ifa_family, find_attribute(attributes, IFA_ADDRESS), header.ifa_prefixlen);
-    const Address address = local.empty() ? subnet.base : prefix_of(header.ifa_family, local, 0).base;
-    subnet.base = Address::of(address.family, subnet.base.value() & ~subnet.host_mask());
-    addresses.push_back({static_cast<int>(header.ifa_index), address, subnet});
-  };
-  TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, take));
-  return addresses;
 }
 
 // A device that is down has addresses, but may have no routes for them.
@@ -53,6 +36,41 @@ absl::StatusOr<std::set<Prefix>> list_own_addresses(const std::vector<DeviceAddr
     if (!absl::IsNotFound(status)) TIDEGATE_TRY(status);
   }
   return addresses;
+}
+
+}  // namespace
+
+absl::StatusOr<std::vector<DeviceAddress>> list_device_addresses() {
+  std::vector<DeviceAddress> addresses;
+  const auto take = [&](const ifaddrmsg& header, std::string_view attributes) {
+    if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return;
+    // With a local address, the other is the peer's.
+    const std::string_view local = find_attribute(attributes, IFA_LOCAL);
+    const std::string_view bytes = local.empty() ? find_attribute(attributes, IFA_ADDRESS) : local;
+    addresses.push_back({static_cast<int>(header.ifa_index), prefix_of(header.ifa_family, bytes, 0).base,
+                         header.ifa_scope == RT_SCOPE_LINK});
+  };
+  TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, take));
+  return addresses;
+}
+
+absl::Status OwnAddresses::publish(const std::vector<DeviceAddress>& of_devices) {
+  TIDEGATE_ASSIGN(const std::set<Prefix> present, list_own_addresses(of_devices));
+  const int map = program_.own_address_map.get();
+  std::erase_if(published_, [&](const Prefix& address) {
+    const TrieKey key(address);
+    return !present.contains(address) && bpf_map_delete_elem(map, &key) == 0;
+  });
+  for (const Prefix& address : present) {
+    if (published_.contains(address)) continue;
+    const TrieKey key(address);
+    const char nothing = 0;
+    if (bpf_map_update_elem(map, &key, &nothing, BPF_ANY) != 0)
+      return errno_status("cannot tell the kernel this machine's addresses");
+    program_.shared->own_filter.add(address);
+    published_.insert(address);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace tidegate::attach

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "daemon/attach/class_probes.h"
-#include "daemon/attach/exits.h"
+#include "daemon/attach/links.h"
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
 #include "daemon/attach/wait_gauge.h"

@@ -14,8 +14,8 @@
 #include <fstream>
 
 #include "base/status.h"
-#include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
+#include "daemon/attach/links.h"
 #include "net/netlink.h"
 
 namespace tidegate::attach {

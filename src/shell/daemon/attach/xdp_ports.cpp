@@ -11,8 +11,8 @@
 #include <cstring>
 
 #include "base/status.h"
-#include "daemon/attach/exits.h"
 #include "daemon/attach/hook.h"
+#include "daemon/attach/links.h"
 
 namespace tidegate::attach {
 namespace {
@@ -84,20 +84,20 @@ absl::StatusOr<int> XdpPorts::open_port(const std::string& name) {
     return absl::InvalidArgumentError("XDP needs an Ethernet device");
   TIDEGATE_TRY(attach_xdp(device, program_.early));
 
-  // One that was attached once stays closed, by its programs at tcx.
-  const bool faces_members = std::ranges::count(facing_members_, name) > 0;
-  const OwnProgram incoming = Hook{device, Hook::Side::kIncoming}.own_program();
-  if (!faces_members && incoming && incoming.name != kSideInName) return device;
-
-  // Of two devices that share a place, one is left to the kernel's own path.
+  // Of two devices that share a place, one is left to the kernel's own path. So is one that is closed.
   XdpPort& port = wrapped_at(program_.shared->xdp_ports, device);
   if (port.device != 0 && std::cmp_not_equal(port.device.load(), device)) return device;
+  const std::uint32_t first = Hook{device, Hook::Side::kIncoming}.first_id();
+  if (first != id_of(program_.port_in) && first != id_of(program_.side_in)) {
+    port.device = 0;
+    return device;
+  }
   std::uint64_t address = 0;
   std::memcpy(&address, request.ifr_hwaddr.sa_data, ETH_ALEN);
   port.address.update(address);
   if (ioctl(any.get(), SIOCGIFMTU, &request) != 0) return errno_status("cannot use XDP");
   port.mtu.update(request.ifr_mtu);
-  port.faces_members.update(faces_members);
+  port.faces_members.update(std::ranges::count(facing_members_, name) > 0);
   port.device = device;
   return device;
 }

@@ -1,0 +1,352 @@
+#include "daemon/attach/attachment.h"
+
+#include <fmt/ranges.h>
+#include <linux/netfilter/nfnetlink.h>
+#include <linux/rtnetlink.h>
+#include <net/if.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "base/status.h"
+#include "daemon/attach/devices.h"
+#include "daemon/attach/port_table.h"
+#include "daemon/attach/roles.h"
+#include "net/clock.h"
+#include "net/netlink.h"
+
+namespace tidegate::attach {
+namespace {
+
+// The kernel does not say when somebody removes a program, or puts another in front of it. So the ports are
+// looked at this often, or less if there are many, with one of the other devices each time. All are looked at
+// once in kFullCheckGap.
+constexpr Duration kCheckGap = 4ms;
+constexpr Duration kGapForEachPort = 200us;
+constexpr Duration kFullCheckGap = 1s;
+
+// For this long after a member has last used a device that is no port, `status` names it.
+constexpr Duration kStrayMemory = 1min;
+
+bool exists(int device) {
+  std::array<char, IFNAMSIZ> name{};
+  return if_indextoname(device, name.data()) != nullptr;
+}
+
+bool takes_programs(const Device& device) {
+  return (has_ethernet_headers(device) || carries_bare_ip(device)) && !is_own_tap(device);
+}
+
+// The barrier stands where the machine routes or bridges. An ipvlan in a container shows by nothing at all.
+bool has_passed_barrier(const Layout& layout, const Device& port) {
+  const bool may_have_ipvlans =
+      port.master == 0 && port.kind != "tun" && access("/sys/module/ipvlan", F_OK) == 0;
+  const auto is_switch = [&](int upper) { return layout[upper].kind == "openvswitch"; };
+  return (port.sent != 0 || port.received != 0) &&
+         (may_have_ipvlans || layout.with_guests.contains(port.index) ||
+          std::ranges::any_of(layout.all_on({port.index}), is_switch));
+}
+
+std::vector<std::string> facing_members(const PortList& ports, std::vector<std::string> names) {
+  std::erase_if(names, [&](const std::string& name) { return ports.matches(name) == ports.are_uplinks; });
+  return names;
+}
+
+}  // namespace
+
+Attachment::Attachment(const Program& program, const PortList& ports,
+                       const std::vector<std::string>& xdp_names)
+    : program_(program),
+      list_(ports),
+      xdp_(program, xdp_names, facing_members(ports, xdp_names)),
+      awaited_(ports.entries) {
+  std::erase_if(awaited_, PortList::is_pattern);
+}
+
+absl::Status Attachment::prepare(bool has_predecessor) {
+  TIDEGATE_ASSIGN(changes_,
+                  netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_IPV4_IFADDR | RTMGRP_IPV6_IFADDR,
+                                     "the devices"));
+  if (!Hook{static_cast<int>(if_nametoindex("lo"))}.is_tcx()) {
+    TIDEGATE_ASSIGN(filter_changes_, netlink::subscribe(NETLINK_ROUTE, RTMGRP_TC, "the filters"));
+  }
+  TIDEGATE_ASSIGN(firewall_changes_,
+                  netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
+  TIDEGATE_TRY(watch_.start());
+  TIDEGATE_TRY(read_layout());
+
+  const EarlierBarrier earlier = read_barrier();
+  TIDEGATE_TRY(check_names(earlier, has_predecessor));
+  // A flaw that came while a server ran must not keep the whole machine closed after a crash.
+  const bool is_restart = !has_predecessor && earlier.is_daemons &&
+                          earlier.ports.are_uplinks == list_.are_uplinks &&
+                          std::ranges::is_permutation(earlier.ports.entries, list_.entries);
+  if (const std::vector<Flaw> flaws = find_flaws(layout_); !flaws.empty() && !is_restart)
+    return absl::FailedPreconditionError(flaws.front().text);
+  if (!list_.are_uplinks && !earlier.ports.are_uplinks) keep_former_ports_closed();
+
+  TIDEGATE_TRY(publish_facts());
+  TIDEGATE_TRY(program_.pin());
+  if (filter_changes_) TIDEGATE_TRY(try_out_hooks(/*of_ports_only=*/!earlier.ports.entries.empty()));
+  TIDEGATE_TRY(xdp_.try_out());
+  return check_barrier(list_);
+}
+
+absl::Status Attachment::read_layout() {
+  TIDEGATE_ASSIGN(const std::vector<DeviceAddress> addresses, list_device_addresses());
+  TIDEGATE_TRY(own_addresses_.publish(addresses));
+  TIDEGATE_ASSIGN(layout_, watch_.read(addresses));
+  std::erase_if(awaited_, [](const std::string& name) { return if_nametoindex(name.c_str()) != 0; });
+  return absl::OkStatus();
+}
+
+// A name that no device has may be misspelt. That is worth a refusal unless it would stop other ports.
+absl::Status Attachment::check_names(const EarlierBarrier& earlier, bool has_predecessor) const {
+  for (const std::string& name : awaited_) {
+    if (!earlier.ports.names(name) && (has_predecessor || awaited_.size() == list_.entries.size()))
+      return absl::ErrnoToStatus(ENODEV, "cannot attach to " + name);
+  }
+  return absl::OkStatus();
+}
+
+// Only at clsact can anything be in the way. One guest's device must not keep all others closed.
+absl::Status Attachment::try_out_hooks(bool of_ports_only) const {
+  for (const auto& [index, device] : layout_.devices()) {
+    const bool is_wanted =
+        layout_.ports.contains(index) ? list_.names(device.name) : device.is_up && !of_ports_only;
+    if (!is_wanted || !takes_programs(device)) continue;
+    for (const Hook::Side side : Hook::kSides) {
+      const absl::Status status = Hook{index, side}.try_out();
+      if (!status.ok() && exists(index)) return in_context(device.name, status);
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Members may still be behind a device that was taken off the list, unless the list now has one that it lies
+// on or beside.
+void Attachment::keep_former_ports_closed() {
+  const DeviceSet near_ports = layout_.stack_of(layout_.all_on(layout_.ports));
+  for (const auto& [index, device] : layout_.devices()) {
+    if (near_ports.contains(index) || is_own_tap(device)) continue;
+    const OwnProgram program = Hook{index, Hook::Side::kIncoming}.own_program();
+    if (program && program.name != kSideInName) former_ports_.insert(index);
+  }
+}
+
+bool Attachment::has_been_open() const {
+  return !find_flaws(layout_).empty() || std::ranges::any_of(layout_.ports, [this](int port) {
+    return std::ranges::any_of(Hook::kSides, [&](Hook::Side side) {
+      const Hook hook{port, side};
+      return hook.own_program() ? !find_own_program(hook.first_id())
+                                : has_passed_barrier(layout_, layout_[port]);
+    });
+  });
+}
+
+// Returns the devices to close.
+DeviceSet Attachment::find_ways_round(Faults& faults) {
+  DeviceSet closed = former_ports_;
+  leaks_ = false;
+  for (Flaw& flaw : find_flaws(layout_)) {
+    faults.push_back((flaw.closed.empty() ? "bills have gaps: " : "a device is closed: ") + flaw.text);
+    leaks_ |= flaw.closed.empty();
+    closed.merge(flaw.closed);
+    watch_.doubt_routes();
+  }
+  // A guest's TAP leads to nothing else. Any other device may be a link to another router.
+  const auto is_guests = [this](int index) {
+    return layout_[index].kind == "tun" && layout_[index].master != 0;
+  };
+  std::erase_if(strays_, [&](const auto& stray) {
+    return layout_[stray.first].index == 0 || layout_.ports.contains(stray.first) ||
+           (!is_guests(stray.first) && local_now() > stray.second + kStrayMemory);
+  });
+  for (const auto& [index, last_used] : strays_) {
+    faults.push_back(fmt::format("{}: a member is behind {}, which is no port: name it in `attach`",
+                                 is_guests(index) ? "a device is closed" : "bills have gaps",
+                                 layout_[index].name));
+    if (is_guests(index)) closed.insert(index);
+  }
+  for (const std::string& name : awaited_)
+    faults.push_back(fmt::format("`{}` names {}, which has not come yet", list_.setting(), name));
+  return closed;
+}
+
+absl::Status Attachment::publish_facts() {
+  const std::map<int, DeviceFacts> facts = describe_devices(layout_);
+  std::erase_if(published_, [&](const auto& known) {
+    if (!facts.contains(known.first)) program_.forget(known.first);
+    return !facts.contains(known.first);
+  });
+  for (const auto& [index, present] : facts) {
+    const auto known = published_.find(index);
+    if (known != published_.end() && known->second == present) continue;
+    TIDEGATE_TRY(program_.describe(index, present));
+    if (known != published_.end() && (known->second.traits & ~present.traits & kOnlyOwnFrames) != 0)
+      ++program_.shared->billing_doubts;
+    published_[index] = present;
+  }
+  return absl::OkStatus();
+}
+
+const Fd& Attachment::code_for(Duty duty, Hook::Side side) const {
+  const bool is_incoming = side == Hook::Side::kIncoming;
+  if (duty == Duty::kPort) return is_incoming ? program_.port_in : program_.port_out;
+  if (duty == Duty::kSide) return is_incoming ? program_.side_in : program_.side_out;
+  return is_incoming ? program_.incoming_stand_in : program_.outgoing_stand_in;
+}
+
+absl::Status Attachment::keep_first(const Hook& hook, Duty duty) {
+  const Fd& code = code_for(duty, hook.side);
+  if (hook.first_id() == id_of(code)) return absl::OkStatus();
+  const Device& device = layout_[hook.device];
+  TIDEGATE_TRY(hook.attach(code, code_for(Duty::kClosed, hook.side)));
+  const auto before = placed_.find(hook.device);
+  if (before == placed_.end()) {
+    if (has_begun_ && duty == Duty::kPort && has_passed_barrier(layout_, device))
+      ++program_.shared->billing_doubts;
+    return absl::OkStatus();
+  }
+  if (before->second == duty)
+    spdlog::warn("{}: the program had been removed, or another put in front: it is first again", device.name);
+  if (before->second == duty || before->second == Duty::kSide) ++program_.shared->billing_doubts;
+  return absl::OkStatus();
+}
+
+// It tries all devices, and returns the first failure. A device that fails stays behind the barrier.
+absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults) {
+  std::map<int, Duty> duties;
+  for (const auto& [index, device] : layout_.devices()) {
+    const bool is_port = layout_.ports.contains(index);
+    if (takes_programs(device) && (is_port || !may_yet_be_moved(device)))
+      duties[index] = closed.contains(index) ? Duty::kClosed : is_port ? Duty::kPort : Duty::kSide;
+  }
+  absl::Status result;
+  is_whole_ = true;
+  for (const Hook::Side side : Hook::kSides) {
+    std::erase_if(duties, [&](const auto& entry) {
+      const Device& device = layout_[entry.first];
+      const absl::Status status = keep_first({device.index, side}, entry.second);
+      // A device that is down, or has just been deleted, needs no program.
+      if (status.ok() || !device.is_up || !exists(device.index)) return !status.ok();
+      is_whole_ = false;
+      if (entry.second == Duty::kPort && !list_.names(device.name)) {
+        faults.push_back("a device is closed: " + message_of(in_context(device.name, status)));
+      } else {
+        result.Update(in_context(device.name, status));
+      }
+      return true;
+    });
+  }
+  placed_ = std::move(duties);
+  return result;
+}
+
+void Attachment::open_barrier() {
+  wanted_ = {list_};
+  DeviceSet bare;
+  for (const int port : layout_.ports) (placed_.contains(port) ? wanted_.policed : bare).insert(port);
+  // A bridge has rules for each of its ports, but other devices hide those that they lie on.
+  std::erase_if(bare, [this](int port) { return layout_[layout_[port].master].kind == "bridge"; });
+  const DeviceSet on_bare = layout_.all_on(bare);
+  for (const auto& [index, device] : layout_.devices()) {
+    if (on_bare.contains(index)) continue;
+    if (placed_.contains(index)) wanted_.with_programs.insert(index);
+    if (placed_.contains(index) || (!takes_programs(device) && !layout_.ports.contains(index)))
+      wanted_.seen.insert(index);
+    wanted_.has_vrf |= device.kind == "vrf";
+    if (device.kind == "bridge" && wanted_.own_addresses.empty())
+      wanted_.own_addresses = own_addresses_.published();
+  }
+}
+
+// It does all that it can, and returns the first failure that leaves the server unready.
+absl::Status Attachment::attach_all(Faults& faults) {
+  netlink::discard_notices(changes_);
+  if (filter_changes_) netlink::discard_notices(filter_changes_);
+  const bool has_firewall_changed = netlink::discard_notices(firewall_changes_);
+  absl::Status status = read_layout();
+  status.Update(publish_facts());
+  status.Update(place_programs(find_ways_round(faults), faults));
+  status.Update(xdp_.update());
+  if (!has_begun_) status.Update(xdp_.detach_others());
+  open_barrier();
+  status.Update(barrier_.keep(wanted_, has_firewall_changed));
+  const auto has_link = [this](int port) { return layout_[port].has_link; };
+  const bool awaits_guests = !list_.are_uplinks && std::ranges::any_of(list_.entries, PortList::is_pattern);
+  if (!awaits_guests && std::ranges::none_of(layout_.ports, has_link))
+    status.Update(absl::UnavailableError("no port has a link"));
+  return status;
+}
+
+// The firewall takes a bridge for the device of frames between its ports too, which its programs never see.
+absl::Status Attachment::shut() {
+  TIDEGATE_TRY(read_layout());
+  for (const auto& [index, device] : layout_.devices()) {
+    if (device.kind != "bridge" &&
+        (layout_.ports.contains(index) || is_plain_tunnel(device) || is_encrypted_tunnel(device)))
+      wanted_.shut.insert(index);
+  }
+  return barrier_.keep(wanted_, /*has_firewall_changed=*/true);
+}
+
+bool Attachment::is_first_on(int device) const {
+  const auto duty = placed_.find(device);
+  return duty == placed_.end() || std::ranges::all_of(Hook::kSides, [&](Hook::Side side) {
+           return Hook{device, side}.first_id() == id_of(code_for(duty->second, side));
+         });
+}
+
+bool Attachment::is_still_first() {
+  const auto next = placed_.upper_bound(checked_device_);
+  checked_device_ = next == placed_.end() ? 0 : next->first;
+  return is_first_on(checked_device_) &&
+         std::ranges::all_of(layout_.ports, std::bind_front(&Attachment::is_first_on, this));
+}
+
+bool Attachment::has_new_stray() {
+  const auto device = static_cast<int>(program_.shared->stray_device.exchange(0));
+  if (device == 0) return false;
+  ++program_.shared->billing_doubts;
+  return strays_.insert_or_assign(device, local_now()).second;
+}
+
+void Attachment::wait_for_change(const std::stop_token& stop) {
+  // A try that fails changes filters itself, and must not bring on the next at once.
+  std::array inputs = {pollfd{.fd = watch_.route_changes().get(), .events = POLLIN},
+                       pollfd{.fd = changes_.get(), .events = POLLIN},
+                       pollfd{.fd = is_whole_ ? filter_changes_.get() : -1, .events = POLLIN},
+                       pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
+  const Duration gap = kCheckGap + std::ssize(layout_.ports) * kGapForEachPort;
+  const timespec patience = to_timespec(kCheckGap);
+  Instant check_due = local_now() + gap;
+  for (const Instant end = local_now() + kFullCheckGap; !stop.stop_requested() && local_now() < end;) {
+    if (leaks_) ++program_.shared->billing_doubts;
+    const int ready = ppoll(inputs.data(), inputs.size(), &patience, nullptr);
+    const bool has_route_changed = inputs.front().revents != 0;
+    if (has_new_stray() || ready > (has_route_changed ? 1 : 0) ||
+        (has_route_changed && watch_.has_new_default_route()))
+      return;
+    if (local_now() < check_due) continue;
+    if (is_whole_ && !is_still_first()) return;
+    check_due = local_now() + gap;
+  }
+}
+
+void Attachment::follow_changes(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "devices");
+  for (; !stop.stop_requested(); wait_for_change(stop)) {
+    Faults faults;
+    const absl::Status status = attach_all(faults);
+    if (!status.ok()) faults.insert(faults.begin(), message_of(status));
+    faults_.set(std::move(faults));
+    earlier_.retire();
+    if (!has_begun_) unpin_unused();
+    if (!can_forward_.exchange(status.ok()) && status.ok())
+      spdlog::info("attached to {}", fmt::join(list_.entries, ", "));
+    has_begun_ = true;
+  }
+}
+
+}  // namespace tidegate::attach

@@ -1,0 +1,168 @@
+#include "daemon/attach/port_table.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <optional>
+
+namespace tidegate::attach {
+namespace {
+
+constexpr const char* kForBridges =
+    "name its guests' ports in `attach`, as by `tap*`, or its port to the outside in `uplinks`";
+
+// 0 if they have none in common.
+int first_in_both(const DeviceSet& few, const DeviceSet& others) {
+  const auto found = std::ranges::find_if(few, [&](int index) { return others.contains(index); });
+  return found == few.end() ? 0 : *found;
+}
+
+DeviceSet all_below(const Layout& layout, const Device& device) {
+  DeviceSet below = layout.stack_of(device.index);
+  below.erase(device.index);
+  return below;
+}
+
+// Each rule says what is wrong with one port, if anything.
+using Rule = std::optional<Flaw>(const Layout&, const Device&);
+
+std::optional<Flaw> kind_rule(const Layout& layout, const Device& port) {
+  const auto unfit = [&](std::string text) { return Flaw{std::move(text), {port.index}}; };
+  if (port.is({"ipvtap", "macvtap"})) {
+    return unfit(
+        fmt::format("it is of the kind {}, whose guest would have no caps: give the guest a TAP, or "
+                    "name {} in `uplinks`",
+                    port.kind, layout[port.lower].name));
+  }
+  if (port.kind == "openvswitch")
+    return unfit(fmt::format("Open vSwitch takes packets past its own devices: {}", kForBridges));
+  if (!has_ethernet_headers(port) && !carries_bare_ip(port))
+    return unfit(
+        "it is not an Ethernet device, nor one for bare IP: name the devices on the machine's other side");
+  if (is_plain_tunnel(port) || is_encrypted_tunnel(port) ||
+      port.is({"", "bond", "bridge", "dsa", "dummy", "ipvlan", "macsec", "macvlan", "netkit", "ppp", "team",
+               "tun", "veth", "vlan"}))
+    return std::nullopt;
+  return unfit(
+      fmt::format("packets may get round a device of the kind {}: name the cards instead", port.kind));
+}
+
+std::optional<Flaw> bond_rule(const Layout& layout, const Device& port) {
+  const Device& master = layout[port.master];
+  if (!master.is({"bond", "team"})) return std::nullopt;
+  return Flaw{fmt::format("it is a port of {}: name that instead", master.name)};
+}
+
+// A bridge's hooks see only what the machine routes to and from it.
+std::optional<Flaw> bridge_rule(const Layout& layout, const Device& port) {
+  const int bridge = layout.bridge_of(port.index);
+  if (bridge == 0) return std::nullopt;
+  const DeviceSet above = layout.all_on({port.index});
+  const auto is_its_port = [&](const auto& entry) { return entry.second.master == bridge; };
+  const char* sign = nullptr;
+  if (layout.are_uplinks) {
+    sign = "";
+  } else if (first_in_both(above, layout.default_ways) != 0) {
+    sign = ", and a default route shows that one of them leads outside";
+  } else if (first_in_both(above, layout.addressed) == 0 &&
+             std::ranges::count_if(layout.devices(), is_its_port) > 1) {
+    sign = ", and it has no address to route by";
+  } else {
+    return std::nullopt;
+  }
+  return Flaw{fmt::format("the bridge {} passes frames between its ports without caps{}: {}",
+                          layout[bridge].name, sign, kForBridges)};
+}
+
+std::optional<Flaw> twice_rule(const Layout& layout, const Device& port) {
+  if (const int lower = first_in_both(all_below(layout, port), layout.ports); lower != 0)
+    return Flaw{fmt::format("it lies on {}, so packets would pay twice: name only one of the two",
+                            layout[lower].name)};
+  if (port.peer < port.index || !layout.ports.contains(port.peer)) return std::nullopt;
+  return Flaw{fmt::format("its other end is {}, so packets would pay twice: name only one of the two",
+                          layout[port.peer].name)};
+}
+
+std::optional<Flaw> macsec_rule(const Layout& layout, const Device& port) {
+  for (const int index : layout.all_on({port.index})) {
+    if (const Device& upper = layout[index]; upper.kind == "macsec" && !layout.ports.contains(index))
+      return Flaw{fmt::format("it cannot read the MACsec of {}: name that instead", upper.name), {index}};
+  }
+  return std::nullopt;
+}
+
+// A flowtable takes a packet at the lowest device, and may send it straight to the lowest.
+std::optional<Flaw> flowtable_rule(const Layout& layout, const Device& port) {
+  if (const int card = first_in_both(layout.stack_of(port.index), layout.offloaded); card != 0)
+    return Flaw{fmt::format("a flowtable has {} forward by itself: take `flags offload` out of it",
+                            layout[card].name)};
+  const int lower = first_in_both(all_below(layout, port), layout.in_flowtables);
+  if (lower == 0) return std::nullopt;
+  return Flaw{
+      fmt::format("a flowtable takes packets past it at {0}: name {0} instead, or delete the flowtable",
+                  layout[lower].name)};
+}
+
+// What such a guest sends goes out of the port, so the programs would look up the wrong end.
+std::optional<Flaw> guest_rule(const Layout& layout, const Device& port) {
+  if (layout.are_uplinks || !layout.with_guests.contains(port.index) ||
+      first_in_both(layout.all_on({port.index}), layout.default_ways) == 0)
+    return std::nullopt;
+  return Flaw{
+      "a default route leaves by it, and guests on its macvlans would have no caps: name it in `uplinks`"};
+}
+
+constexpr std::array<Rule*, 7> kRules = {kind_rule,   bond_rule,      bridge_rule, twice_rule,
+                                         macsec_rule, flowtable_rule, guest_rule};
+
+// Packets reach an uplink through what lies on it, and through a veth whose other end is on its bridge.
+DeviceSet ways_to_uplinks(const Layout& layout) {
+  DeviceSet ways = layout.all_on(layout.ports);
+  for (std::size_t before = 0; before < ways.size(); ways = layout.all_on(ways)) {
+    before = ways.size();
+    for (const auto& [index, device] : layout.devices()) {
+      if (layout.ports.contains(device.peer) || ways.contains(layout[device.peer].master)) ways.insert(index);
+    }
+  }
+  return ways;
+}
+
+void find_forgotten_uplinks(const Layout& layout, std::vector<Flaw>& flaws) {
+  const DeviceSet ways = ways_to_uplinks(layout);
+  const DeviceSet sound = layout.stack_of(layout.ports);
+  for (const int index : layout.default_ways) {
+    if (ways.contains(index) || layout[index].index == 0) continue;
+    DeviceSet closed = layout.stack_of(index);
+    std::erase_if(closed, [&](int lower) { return sound.contains(lower) && lower != index; });
+    const bool is_switch = layout.bridge_of(index) != 0 || layout[index].kind == "openvswitch";
+    flaws.push_back({fmt::format("a default route leaves by {}, past the uplinks: name {} in `uplinks` too",
+                                 layout[index].name, is_switch ? "its port to the outside" : "it"),
+                     sound.contains(index) ? DeviceSet() : closed});
+  }
+}
+
+}  // namespace
+
+std::vector<Flaw> find_flaws(const Layout& layout) {
+  std::vector<Flaw> flaws;
+  for (const int index : layout.ports) {
+    for (Rule* const rule : kRules) {
+      std::optional<Flaw> flaw = rule(layout, layout[index]);
+      if (!flaw) continue;
+      flaw->text = fmt::format("cannot police at {}: {}", layout[index].name, flaw->text);
+      flaws.push_back(*std::move(flaw));
+      break;
+    }
+  }
+  if (layout.are_uplinks) find_forgotten_uplinks(layout, flaws);
+  // That switch reads a device's frames before any hook, and passes its own TAPs by.
+  if (std::ranges::any_of(layout.devices(),
+                          [](const auto& entry) { return entry.second.name == "ovs-netdev"; })) {
+    flaws.push_back(
+        {"Open vSwitch's userspace datapath (ovs-netdev) takes packets past every port: use its "
+         "kernel datapath, or police on another machine"});
+  }
+  return flaws;
+}
+
+}  // namespace tidegate::attach

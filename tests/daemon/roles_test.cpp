@@ -1,0 +1,49 @@
+#include "daemon/attach/roles.h"
+
+#include <gmock/gmock.h>
+
+#include "daemon/made_up_layout.h"
+
+namespace tidegate::attach {
+namespace {
+
+using testing::ElementsAre, testing::IsEmpty;
+
+std::vector<std::string> those_with(Trait trait, const std::vector<std::string>& lines) {
+  const Layout layout = made_up_layout(lines);
+  std::vector<std::string> names;
+  for (const auto& [index, facts] : describe_devices(layout)) {
+    if ((facts.traits & trait) != 0) names.push_back(layout[index].name);
+  }
+  return names;
+}
+
+TEST(Roles, OnlyDevicesThatKeepPacketsInTheNamespaceAreInner) {
+  EXPECT_THAT(
+      those_with(kInner, {"card card", "tap tun", "box veth far", "a veth peer b", "b veth peer a",
+                          "vlan vlan on card", "moved vxlan far", "vxlan vxlan", "wg wireguard bare"}),
+      ElementsAre("a", "b", "vlan", "vxlan"));
+}
+
+TEST(Roles, WatchesUnlistedGuestsAndTunnelsForMembersButNoCardOrDefaultWay) {
+  EXPECT_THAT(those_with(kMayHideMember, {"br0 bridge", "eno1 card in br0", "tap0 tun in br0 attach",
+                                          "tap1 tun in br0", "box veth far in br0", "wan veth far",
+                                          "wg0 wireguard bare", "wg1 wireguard bare default"}),
+              ElementsAre("tap1", "box", "wg0"));
+}
+
+TEST(Roles, WatchesNoGuestBehindAnUplinkOrUnderAnAttachedBridge) {
+  EXPECT_THAT(those_with(kMayHideMember, {"br0 bridge", "eno1 card in br0 uplink", "tap0 tun in br0"}),
+              IsEmpty());
+  EXPECT_THAT(those_with(kMayHideMember, {"br0 bridge attach", "tap0 tun in br0"}), IsEmpty());
+}
+
+TEST(Roles, ABridgesPortHasTheLinkAddressByWhichTheMachineSpeaksThere) {
+  EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge"}))[1].link_address, 2);
+  EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge", "m macvlan on br0 attach"}))[1]
+                .link_address,
+            3);
+}
+
+}  // namespace
+}  // namespace tidegate::attach

@@ -1,0 +1,221 @@
+"""Ports that come and go, and ways round a port that appear while a server runs.
+
+Usage: test_attach_ports.py TIDEGATE_PROGRAM [TEST]
+"""
+import fcntl
+import json
+import socket
+import struct
+import sys
+import time
+import unittest
+
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, lay_link, put_in_front, skip_without_bpf
+from flows import CAP, Flow, answers, ip_header, socket_on
+from network import enter_own_namespaces, eventually, made_on, run
+from router_test import RouterTest
+from wiring import TUNSETIFF, on_router
+
+IFF_TAP_NO_PI = 0x1002
+FAR_LINK_ADDRESS = "02:00:00:00:00:09"
+SECOND_OUTSIDE = "203.0.113.2"
+
+
+class GuestFlow(Flow):
+    """From a guest on a new TAP of br0. It sends from before the TAP is up, and deletes it at the end."""
+
+    def __init__(self, name, member, bits_per_second):
+        self.name, self.member = name, member
+        tap = made_on("router", lambda: open("/dev/net/tun", "r+b", buffering=0))
+        fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TAP_NO_PI))
+        super().__init__(member, bits_per_second, sockets=(tap, socket_on("internet", OUTSIDE[0], socket.SOCK_DGRAM)))
+
+    def __enter__(self):
+        super().__enter__()
+        run(f"ip link set {self.name} master br0 up", "router")
+        return self
+
+    def send(self, payload):
+        datagram = struct.pack("!HHHH", 9, self.target[1], 8 + len(payload), 0) + payload
+        frame = bytes.fromhex(FAR_LINK_ADDRESS.replace(":", "") + "020000000007" + "0800")
+        try:
+            self.sender.write(frame + ip_header(self.member, OUTSIDE[0], socket.IPPROTO_UDP, len(datagram)) + datagram)
+        except OSError:
+            pass  # It is not up yet.
+
+
+class PortsTest(RouterTest):
+    def problems(self):
+        return " ".join(json.loads(self.router.tidegate("status --json"))["problems"])
+
+    def expect_problem(self, text):
+        eventually(lambda: text in self.problems(), 20)
+        with self.assertRaises(AssertionError):
+            self.router.tidegate("status --check")
+        self.assertTrue(self.router.is_leased())
+
+    def expect_healthy(self):
+        eventually(lambda: not self.problems(), 20)
+
+    def expect_capped(self, flow):
+        with flow:
+            eventually(lambda: flow.times, 20)
+            time.sleep(2)
+        self.expect_full_cap(flow)
+        return flow
+
+    def kill(self):
+        self.router.nodes["s0"].kill()
+        self.router.nodes["s0"].wait()
+
+
+class Hypervisor(PortsTest):
+    def lay_host(self, attach, **settings):
+        self.lay(cap=None)
+        on_router("ip address flush dev wan0", "ip link add br0 up type bridge", "ip link set wan0 master br0")
+        run(f"ip link set eth0 address {FAR_LINK_ADDRESS}", "internet")
+        self.router.write_region(attach, **settings)
+
+    def test_a_guest_that_matches_is_capped_and_billed_from_its_first_packet_and_may_go(self):
+        self.lay_host(["tap*"])
+        self.start()
+        flows = [self.expect_capped(GuestFlow(name, MEMBERS[0], 3 * CAP)) for name in ("tap7", "tap7", "tap8")]
+        self.assertTrue(self.router.is_leased())
+        self.expect_healthy()
+        self.expect_bill("egress", *flows)
+
+    def test_a_new_guest_is_closed_while_the_daemon_is_paused_or_dead_and_opens_afterwards(self):
+        self.lay_host(["tap*"])
+        self.start()
+        with self.server_paused(), GuestFlow("tap1", MEMBERS[0], CAP) as flow:
+            time.sleep(0.3)
+        self.kill()
+        self.assertEqual(flow.times, [])
+        with GuestFlow("tap2", MEMBERS[0], CAP) as flow:
+            time.sleep(0.3)
+            self.assertEqual(flow.times, [])
+            self.router.start_server()
+            eventually(lambda: flow.times, 20)
+
+    def test_a_device_that_is_renamed_to_match_is_closed_while_no_daemon_runs(self):
+        self.lay_host(["tap*"])
+        self.start()
+        with GuestFlow("other", "100.64.0.77", CAP / 10) as flow:
+            eventually(lambda: flow.times, 20)
+            self.kill()
+            on_router("ip link set other down", "ip link set other name tap1 up")
+            time.sleep(0.2)
+            before = len(flow.times)
+            time.sleep(0.3)
+            self.assertEqual(len(flow.times), before)
+
+    def test_a_guest_is_capped_at_the_uplink(self):
+        self.lay_host([], uplinks=["wan0"])
+        self.start()
+        self.expect_bill("egress", self.expect_capped(GuestFlow("vnet0", MEMBERS[0], 3 * CAP)))
+
+    def test_a_member_on_an_unlisted_tap_is_closed_and_named_until_that_goes(self):
+        self.lay_host(["tap*"])
+        self.start()
+        with GuestFlow("vnet1", "100.64.0.77", CAP / 10) as stranger, GuestFlow("vnet0", MEMBERS[0], CAP) as flow:
+            self.expect_problem("a member is behind vnet0")
+            before = len(flow.times), len(stranger.times)
+            eventually(lambda: len(stranger.times) > before[1] + 100, 20)
+            self.assertEqual(len(flow.times), before[0])
+        self.expect_healthy()
+        eventually(self.gap_seconds, 20)
+
+    def test_a_start_and_a_reload_refuse_the_bridge_and_say_what_to_name(self):
+        self.lay_host(["br0"])
+        on_router("ip link set lan0 master br0")
+        self.assertIn("`tap*`", self.router.run_to_end("server").stderr)
+        self.router.write_region(["lan0"])
+        self.start()
+        self.router.write_region(["br0"])
+        self.assertIn("`tap*`", self.router.run_to_end("reload").stderr)
+        self.assertTrue(self.router.is_leased())
+
+
+class Router(PortsTest):
+    def test_a_device_that_is_missing_at_boot_is_named_stops_no_other_and_is_capped_when_it_comes(self):
+        self.lay(cap=None)
+        self.router.write_region(["lan0", "lan1"])
+        run(self.router.node_command("barrier"))
+        self.start()
+        self.expect_problem("names lan1, which has not come yet")
+        self.expect_capped(Flow(MEMBERS[0], 2 * CAP))
+        on_router("ip link delete lan0")
+        lay_link("lan1", "customer", GATEWAYS, MEMBERS)
+        self.expect_capped(Flow(MEMBERS[0], 2 * CAP))
+        self.expect_healthy()
+
+    def test_a_reload_refuses_a_new_name_that_no_device_has(self):
+        self.lay()
+        self.router.write_region(["lan0", "lna1"])
+        self.assertIn("lna1: No such device", self.router.run_to_end("reload").stderr)
+
+    def test_a_reload_moves_the_port_to_the_uplink_and_back(self):
+        self.lay()
+        flows = []
+        for attach, settings in ([], {"uplinks": ["wan0"]}), (["lan0"], {}):
+            self.router.write_region(attach, **settings)
+            self.router.replace_server()
+            flows.append(self.expect_capped(Flow(MEMBERS[0], 2 * CAP)))
+        self.expect_bill("egress", *flows)
+
+    def test_a_forgotten_uplink_is_closed_and_named_also_after_a_crash_and_refused_at_a_reload(self):
+        self.lay_uplink()
+        lay_link("wan1", "internet", ("203.0.113.1",), (SECOND_OUTSIDE,), "eth1")
+        eventually(lambda: answers("customer", SECOND_OUTSIDE), 20)
+        on_router(f"ip route add default via {SECOND_OUTSIDE} table 7")
+        for _ in range(2):
+            self.expect_problem("a default route leaves by wan1")
+            self.assertFalse(answers("customer", SECOND_OUTSIDE))
+            self.assertTrue(answers("router", SECOND_OUTSIDE))
+            self.assertTrue(answers("customer", OUTSIDE[0]))
+            self.assertIn("name it in `uplinks` too", self.router.run_to_end("reload").stderr)
+            self.kill()
+            self.router.start_server()
+        on_router("ip route flush table 7")
+        self.expect_healthy()
+        self.assertTrue(answers("customer", SECOND_OUTSIDE))
+
+    def test_a_way_round_that_cannot_be_closed_is_named_and_is_a_gap_while_it_lasts(self):
+        self.lay()
+        time.sleep(2)
+        before = self.gap_seconds()
+        on_router("ip tuntap add ovs-netdev mode tap")
+        self.expect_problem("bills have gaps: Open vSwitch")
+        eventually(lambda: self.gap_seconds() >= before + 3, 20)
+        on_router("ip link delete ovs-netdev")
+        self.expect_healthy()
+
+    def test_a_program_that_was_put_in_front_of_a_stopped_servers_makes_that_time_a_gap(self):
+        self.lay()
+        time.sleep(2)
+        before = self.gap_seconds()
+        self.stop()
+        put_in_front("egress")
+        time.sleep(3)
+        self.router.start_server()
+        eventually(lambda: self.gap_seconds() >= before + 3, 20)
+
+    def test_a_container_on_a_macvlan_of_the_uplink_makes_the_time_before_the_start_a_gap(self):
+        self.lay_uplink()
+        time.sleep(2)
+        before = self.gap_seconds()
+        self.stop()
+        on_router("ip link delete wan0")
+        lay_link("wan0", "internet", ("198.51.100.1",), OUTSIDE)
+        on_router("ip link add box link wan0 netns customer type macvlan")
+        run("ip link set box up", "customer")
+        time.sleep(3)
+        self.router.start_server()
+        eventually(lambda: self.gap_seconds() >= before + 3, 20)
+
+
+if __name__ == "__main__":
+    enter_own_namespaces()
+    skip_without_bpf()
+    RouterTest.program = sys.argv.pop(1)
+    unittest.main()
