@@ -398,7 +398,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   heartbeat.set_outage_on_disk(context_.outage_on_disk);
   heartbeat.set_disk_fails(context_.disk_fails);
   heartbeat.set_unproved_exit(context_.has_port_fault);
-  if (!context_.port_fault.empty()) heartbeat.set_port_fault(context_.port_fault);
+  heartbeat.set_port_fault(context_.port_fault);
   heartbeat.set_override_mode(static_cast<std::uint32_t>(context_.override.mode));
   heartbeat.set_override_s(static_cast<std::uint32_t>(context_.override.left / 1s));
   heartbeat.set_policy_in_use(static_cast<std::uint32_t>(context_.policy_in_use));
