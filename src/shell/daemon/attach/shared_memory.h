@@ -134,6 +134,7 @@ struct ExitState {
   Published<bool> bills;                     // ...and its bill rests on its leaving by this device...
   Published<bool> bills_above;               // ...though a port above it makes that bill.
   Published<bool> explains_drops;            // It has lately billed, so all packets with receipts are traced.
+  Published<bool> has_guests;  // A container has sent from the machine's link address, as an ipvlan's does.
   Published<bool> has_queue;
   Published<bool> is_timed;    // Its queue would take a stamp for a time.
   Published<bool> may_divert;  // Other outgoing filters may send its packets to another device.

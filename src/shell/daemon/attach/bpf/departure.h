@@ -124,6 +124,13 @@ bool passes_stamps(const Packet& packet) {
          (has_trait(packet.ifindex, kInner) || (exit.may_divert.get() && !is_watch_behind()));
 }
 
+// Below a tunnel or an IFB device, only a receipt shows that a packet is forwarded, and whether it has crossed
+// its port. So such a device gives one even to a packet that has paid nothing.
+bool must_vouch(const Packet& packet) {
+  return has_trait(packet.ifindex, kWraps) ||
+         (wrapped_at(shared().exits, packet.ifindex).may_divert.get() && has_trait(packet.ifindex, kInner));
+}
+
 }  // namespace
 
 // Puts the packet into its device's queue, and bills `cap` for it unless that is 0.
@@ -187,7 +194,7 @@ namespace {
     return kDrop;
   }
   const bool sends_down = passes_stamps(packet);
-  if (sends_down) {
+  if (sends_down && (!frame.paid.empty() || frame.is_wrapped || must_vouch(packet))) {
     frame.is_billed_above |= cap != 0;
     frame.wraps_tcp |= frame.protocol == octets::kTcp;
     if (stamp_receipt(&packet, words_of(frame)) != kGoOn) return kDrop;

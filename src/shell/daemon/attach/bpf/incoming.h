@@ -31,9 +31,8 @@ extern "C" {
   const auto& frame = reinterpret_cast<Frame&>(*words);
   if (is_multicast(frame.header.destination)) return 1;
   if (!is_own(frame.header.destination)) {
-    // The machine may have a new address. A guest behind an uplink has none of the machine's.
     if (has_daemon_gone()) {
-      return has_own_link_address(*packet, LinkEnd::kReceiver) &&
+      return may_have_new_address(*packet, LinkEnd::kReceiver) &&
              !(shared().has_uplinks && is_member(slot_of(frame.header.destination)));
     }
     return packet->pkt_type == kForOtherHost && has_trait(packet->ifindex, kOnlyOwnFrames);
@@ -107,7 +106,8 @@ int come_in_at_port(Packet& packet) {
     payment.cap = release_of(packet).payer;
     payment.action = take_back(&packet, words_of(frame));
   } else {
-    if (is_unpaid(packet) && packet.pkt_type == kForHost)
+    // What is for a guest would meet no outgoing hook.
+    if (is_unpaid(packet) && packet.pkt_type == kForHost && !wrapped_at(shared().exits, packet.ifindex).has_guests.get())
       return keep_unpaid(&packet, words_of(frame), /*takes_inner=*/1);
     remove_stamps(packet);
     if (stays_on_link(frame.header.destination) ||

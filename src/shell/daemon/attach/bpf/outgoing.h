@@ -45,10 +45,20 @@ Step take_unpaid(Packet& packet, Frame& frame) {
 
 // At an uplink. The source before NAT or a tunnel pays, unless NAT has given the packet to another member.
 Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
-  Address& source = frame.header.source;
-  const bool keeps_own = !stamp.is_sealed() || (slot_of(source) != kNoGroup && !is_own(source));
   Stamp::remove_from(packet);
-  return keeps_own || stamp.read_address(source) ? Step::kDepart : Step::kDrop;
+  Address& source = frame.header.source;
+  if (!stamp.is_sealed() || stamp.has_address(source) || (slot_of(source) != kNoGroup && !is_own(source)))
+    return Step::kDepart;
+  return stamp.read_address(source) ? Step::kDepart : Step::kDrop;
+}
+
+// At an uplink, a member's address pays whoever sends from it, and a tunnel's packet only by its stamp.
+bool is_own_packet(Packet& packet, Frame& frame) {
+  if (packet.ingress_ifindex != 0 && (packet.sk == nullptr || !has_trait(packet.ingress_ifindex, kReturns)))
+    return false;
+  if (shared().has_uplinks && packet.sk == nullptr && frame.is_wrapped) return true;
+  return is_sent_by_machine(&packet, words_of(frame)) != 0 &&
+         !(shared().has_uplinks && !is_own(frame.header.source) && is_member(slot_of(frame.header.source)));
 }
 
 Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
@@ -62,20 +72,11 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   }
   if (stamp.is(Stamp::kFromMember)) return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
   if (stamp.is(Stamp::kOwn) && packet.sk == nullptr && frame.is_wrapped) return pass_on(packet);
-  if (!stamp.is(Stamp::kReceipt) && !stamp.is(Stamp::kOwn)) return Step::kDrop;
-  if (stamp.is(Stamp::kReceipt) && stamp.is_sealed()) stamp.read_receipt(frame);
   Stamp::remove_from(packet);
+  // Release 0.5.0 gives the machine's own packets a note too.
+  if (!stamp.is(Stamp::kReceipt)) return packet.sk != nullptr && is_own_packet(packet, frame) ? Step::kPass : Step::kDrop;
+  if (stamp.is_sealed()) stamp.read_receipt(frame);
   return Step::kDepart;
-}
-
-// A member's address is never the machine's own at an uplink, whoever sends from it.
-bool is_own_packet(Packet& packet, Frame& frame) {
-  if (packet.ingress_ifindex != 0 && (packet.sk == nullptr || !has_trait(packet.ingress_ifindex, kReturns)))
-    return false;
-  const bool has_own_source = is_own(frame.header.source);
-  if (shared().has_uplinks && (has_own_source || is_member(slot_of(frame.header.source))))
-    return has_own_source && (packet.sk == nullptr || is_sent_by_machine(&packet, words_of(frame)) != 0);
-  return is_sent_by_machine(&packet, words_of(frame)) != 0;
 }
 
 // Below a tunnel, only a stamp tells the machine's own packets without a socket from forwarded ones.
@@ -95,7 +96,8 @@ extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* 
     }
     if (is_ip == 0) {
       remove_stamps(packet);
-      return packet.ingress_ifindex == 0 ? pass_own(packet) : Step::kDepart;
+      if (packet.ingress_ifindex == 0) return pass_own(packet);
+      return has_trait(packet.ifindex, kWraps) ? Step::kDepart : Step::kPass;
     }
     frame.is_wrapped = packet.ingress_ifindex == 0 && is_own(frame.header.source);
     if (Stamp::on(packet).exists() || ShortStamp::is_on(packet)) return judge_stamped(packet, frame, is_port != 0);
@@ -122,17 +124,11 @@ extern "C" [[gnu::noinline]] int take_back_outgoing(__sk_buff* packet, FrameWord
 
 namespace {
 
-// Whether a side device has work for packets without a stamp. Below a tunnel or an IFB device, only a receipt
-// shows that a packet is forwarded, and has yet to cross its port.
-bool must_see_all(const Packet& packet) {
-  return has_trait(packet.ifindex, kWraps | kMayHideMember) ||
-         (wrapped_at(shared().exits, packet.ifindex).may_divert.get() && has_trait(packet.ifindex, kInner));
-}
-
 template <bool kIsPort>
 [[gnu::always_inline]] int go_out(Packet& packet) {
   const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
-  if (!kIsPort && ((!has_stamp && !must_see_all(packet)) || shared().is_retired.get())) return kGoOn;
+  if (!kIsPort && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember)) return kGoOn;
+  if (!kIsPort && shared().is_retired.get()) return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   if (core->trace.device.get() == packet.ifindex) return kGoOn;

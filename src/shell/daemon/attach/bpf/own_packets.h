@@ -22,7 +22,11 @@ enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
   return (facts.traits & kBare) != 0 || address == facts.link_address;
 }
 
-inline constexpr unsigned kEsp = 50;
+// While no daemon runs, nothing tells the programs of the machine's new IP addresses.
+[[nodiscard]] inline bool may_have_new_address(Packet& packet, LinkEnd end) {
+  return has_daemon_gone() && !wrapped_at(shared().exits, packet.ifindex).has_guests.get() &&
+         has_own_link_address(packet, end);
+}
 
 // Whether one of the machine's tunnels may have made it.
 [[nodiscard]] inline bool may_be_tunnel(const Frame& frame) {
@@ -77,14 +81,18 @@ extern "C" [[gnu::noinline]] int is_sent_by_machine(__sk_buff* packet, FrameWord
   const bpf_sock* const socket = packet->sk;
   if (socket == nullptr) {
     if (frame.is_in_pppoe) return 0;
-    if (!has_own_source) return !may_be_tunnel(frame) && has_own_link_address(*packet, LinkEnd::kSender);
+    if (!has_own_source) return !may_be_tunnel(frame) && may_have_new_address(*packet, LinkEnd::kSender);
     return !may_be_tunnel(frame) || static_cast<WireGuard>(read_wireguard(packet, words)) == WireGuard::kControl;
   }
   const Owner owner = owner_of(*packet, *socket);
-  if (owner == Owner::kGuest || has_own_source) return owner != Owner::kGuest;
+  if (has_own_source) return owner != Owner::kGuest;
   // A switch in user space sends other hosts' frames by a packet socket.
-  return (owner == Owner::kMachine && socket->family != kPacketSocket) ||
-         has_own_link_address(*packet, LinkEnd::kSender);
+  if (owner == Owner::kMachine && socket->family != kPacketSocket) return 1;
+  if (owner != Owner::kGuest && may_have_new_address(*packet, LinkEnd::kSender)) return 1;
+  if (owner != Owner::kMachine && !stays_on_link(frame.header.destination) &&
+ has_own_link_address(*packet, LinkEnd::kSender))
+    wrapped_at(shared().exits, packet->ifindex).has_guests.update(true);
+  return 0;
 }
 
 }  // namespace tidegate::attach

@@ -91,14 +91,16 @@ class Stamp {
   // Whether these programs have made it, and not an earlier daemon's or the packet's sender.
   [[nodiscard]] bool is_sealed() const { return bits_ == sealed(bits_); }
 
+  [[nodiscard]] bool has_address(const Address& address) const {
+    if ((bits_ & kIsKept) != 0) return check_of(address) == (bits_ & (kIsKept - kStampedAddresses));
+    return address.family == Family::kIpv4 && address.low == static_cast<std::uint32_t>(bits_);
+  }
+
   // Returns false if later addresses have taken its place, unless `address` is that one already.
   [[nodiscard]] bool read_address(Address& address) const {
-    if ((bits_ & kIsKept) == 0) {
-      address = {Family::kIpv4, {}, 0, static_cast<std::uint32_t>(bits_)};
-      return true;
-    }
-    const std::uint64_t check = bits_ & (kIsKept - kStampedAddresses);
-    return check_of(address) == check || (take_address(bits_, address) && check_of(address) == check);
+    if ((bits_ & kIsKept) != 0) return has_address(address) || (take_address(bits_, address) && has_address(address));
+    address = {Family::kIpv4, {}, 0, static_cast<std::uint32_t>(bits_)};
+    return true;
   }
 
   void read_receipt(Frame& frame) const {
