@@ -163,6 +163,8 @@ struct Surcharged {
   Published<std::uint32_t> device;  // Of those that the cap uses, the one with the highest surcharge.
   std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
   std::atomic<std::uint64_t> debt;     // A SurchargeDebt.
+  std::atomic<std::int64_t> forfeit;   // Bytes that it has yet to give up at a port: see forfeits()...
+  Published<Instant> forfeits_until;   // ...unless it sends nothing by then.
 };
 
 // A packet that has gone into a device's queue, and has not been seen to leave it. See ClassProbes.
@@ -304,6 +306,9 @@ struct SharedMemory {
   std::uint32_t tap_threads;
   std::uint64_t stamp_key;
   OwnFilter own_filter;
+
+  // Link addresses from which the machine's sockets have sent, by a hash. They include those of its macvlans.
+  std::array<Published<std::uint64_t>, 1024> own_link_addresses;
 
   // The Traits that any device has had, by its index. It saves most look-ups of the DeviceFacts.
   std::array<Published<std::uint16_t>, kExits> possible_traits;

@@ -67,17 +67,52 @@ bool try_owe(CapId cap, std::uint32_t bytes) {
       .debt.compare_exchange_strong(none, std::bit_cast<std::uint64_t>(SurchargeDebt{cap, bytes}));
 }
 
+}  // namespace
+
+// Both of these go by the cap's Surcharged. The verifier wants a result.
+extern "C" {
+// For a picked packet that has been billed, and cannot pay. Later ones give up its surcharge in its place.
+[[gnu::noinline]] int put_off_surcharge(unsigned cap, unsigned length, unsigned long bytes, unsigned most) {
+  Surcharged& given = wrapped_at(shared().surcharged, cap);
+  const std::uint64_t due = std::max<std::uint64_t>(std::min<std::uint64_t>(bytes, most), length);
+  const Instant now = Clock::read().now;
+  if (now > given.forfeits_until.get()) given.forfeit.store(0);
+  given.forfeits_until.set(now + 1s);
+  given.forfeit += static_cast<std::int64_t>(due);
+  given.until.set(given.until.get() + Duration((due - length) * (1s / 1ns) / (most | 1U)));
+  return 0;
+}
+
+// Whether a packet that has just paid on its way in is dropped for that, before it is billed.
+[[gnu::noinline]] int forfeits(unsigned cap, unsigned length) {
+  Surcharged& given = wrapped_at(shared().surcharged, cap);
+  CoreMemory* const core = this_core();
+  if (core == nullptr || given.forfeit.load() <= 0 || given.cap.get() != cap ||
+      Clock::read().now > given.forfeits_until.get())
+    return 0;
+  given.forfeit -= length;
+  count_unsent(*core, cap, length);
+  return 1;
+}
+}
+
+namespace {
+
 // A packet that is picked either pays for the others or is dropped. So a cap with room loses nothing.
-[[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit) {
+[[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit,
+                                           bool is_billed) {
   if (cap == 0 || !is_picked(exit, cap, frame.header.length)) return true;
   const std::uint64_t bytes =
       std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - exit.surcharge.get());
   const Verdict verdict = pay_again(core, frame, cap, bytes);
-  if (verdict != Verdict::kHold) return passes(verdict);
-  const bool is_small = bytes <= (frame.segments == 1 ? 2 * frame.header.length : least_cap(cap) / 200);
-  if (is_small && try_owe(cap, bytes)) return true;
-  count_unsent(core, cap, frame.header.length);
-  return false;
+  if (passes(verdict)) return true;
+  if (verdict == Verdict::kHold) {
+    const bool is_small = bytes <= (frame.segments == 1 ? 2 * frame.header.length : least_cap(cap) / 200);
+    if (is_small && try_owe(cap, bytes)) return true;
+    if (!is_billed) count_unsent(core, cap, frame.header.length);
+  }
+  if (is_billed) put_off_surcharge(cap, frame.header.length, bytes, exit.surcharge_bytes.get());
+  return is_billed;
 }
 
 // The QueueWatch can wait long for a lock that the whole machine shares.
@@ -133,6 +168,18 @@ bool must_vouch(const Packet& packet) {
 
 }  // namespace
 
+// A download from an exempt address has paid nothing, and stays free inside a tunnel.
+extern "C" [[gnu::noinline]] int stamp_forwarded(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return kDrop;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  const bool may_be_exempt = shared().bulletin.exempt_slots.get() != 0 && frame.paid.empty() &&
+                             has_trait(packet->ifindex, kWraps) && !is_own(frame.header.source);
+  const GroupId source = may_be_exempt ? slot_of(frame.header.source) : kNoGroup;
+  if (!is_member(source) || (kTermsOf(cap_id(source, Direction::kEgress)).flags.get() & LaneTerms::kExempt) == 0)
+    return stamp_receipt(packet, words);
+  return Stamp::of_address(Stamp::kFromMember, frame, Direction::kEgress).put_on(*packet) ? kGoOn : kDrop;
+}
+
 // Puts the packet into its device's queue, and bills `cap` for it unless that is 0.
 extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, unsigned cap, int sends_down) {
   CoreMemory* const core = this_core();
@@ -187,8 +234,11 @@ namespace {
 // For a forwarded packet without a stamp. Each queue on its way takes its own surcharge.
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, CapId cap) {
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
-  if (exit.surcharge.get() != 0 && !(pays_surcharge(core, frame, frame.paid.source, exit) &&
-                                     pays_surcharge(core, frame, frame.paid.destination, exit))) {
+  const auto pays = [&](CapId payer) {
+    const bool has_come_in = direction_of(payer) == incoming_end() && payer != cap && !frame.is_billed_above;
+    return pays_surcharge(core, frame, payer, exit, /*is_billed=*/has_come_in);
+  };
+  if (exit.surcharge.get() != 0 && !(pays(frame.paid.source) && pays(frame.paid.destination))) {
     if (cap == 0 && frame.is_billed_above && !core.trace.goes_below.get()) ++shared().billing_doubts;
     tell_port_above(core, /*is_taken=*/false);
     return kDrop;
@@ -197,7 +247,7 @@ namespace {
   if (sends_down && (!frame.paid.empty() || frame.is_wrapped || must_vouch(packet))) {
     frame.is_billed_above |= cap != 0;
     frame.wraps_tcp |= frame.protocol == octets::kTcp;
-    if (stamp_receipt(&packet, words_of(frame)) != kGoOn) return kDrop;
+    if (stamp_forwarded(&packet, words_of(frame)) != kGoOn) return kDrop;
   }
   return frame.paid.empty() && cap == 0 ? kGoOn : enqueue(&packet, words_of(frame), cap, sends_down);
 }

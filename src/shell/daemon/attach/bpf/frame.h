@@ -20,6 +20,11 @@ inline constexpr unsigned kForOtherHost = 3;  // PACKET_OTHERHOST
   return direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress;
 }
 
+// The end of a packet that pays as it comes in at a port. The other end pays as it goes out there.
+[[nodiscard]] inline Direction incoming_end() {
+  return shared().has_uplinks ? Direction::kIngress : Direction::kEgress;
+}
+
 [[nodiscard]] inline std::uint64_t hash_of(const Address& source) {
   return scramble(scramble(source.high) ^ source.low);
 }

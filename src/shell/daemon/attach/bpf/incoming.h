@@ -6,11 +6,6 @@
 // What the programs do with a packet that comes in.
 namespace tidegate::attach {
 
-// The end of a packet that pays as it comes in at a port. The other end pays as it goes out there.
-[[nodiscard]] inline Direction incoming_end() {
-  return shared().has_uplinks ? Direction::kIngress : Direction::kEgress;
-}
-
 extern "C" {
 // At a device with kMayHideMember, beyond which that end lies. The verifier wants a result.
 [[gnu::noinline]] int look_for_stray(__sk_buff* packet, FrameWords* words, unsigned number) {
@@ -25,17 +20,19 @@ extern "C" {
   return 0;
 }
 
-// Whether a packet crosses its port unpaid, as it will probably not be forwarded.
+// Whether a packet crosses its port unpaid, as it will probably not be forwarded, or not soon.
 [[gnu::noinline]] int may_stay_here(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   if (is_multicast(frame.header.destination)) return 1;
   if (!is_own(frame.header.destination)) {
     if (has_daemon_gone()) {
-      return may_have_new_address(*packet, LinkEnd::kReceiver) &&
+      return may_have_new_address(packet, static_cast<unsigned>(LinkEnd::kReceiver)) != 0 &&
              !(shared().has_uplinks && is_member(slot_of(frame.header.destination)));
     }
-    return packet->pkt_type == kForOtherHost && has_trait(packet->ifindex, kOnlyOwnFrames);
+    // The firewall may keep fragments for long, and then let them all go at once.
+    return (packet->pkt_type == kForOtherHost || frame.protocol == kFragment) &&
+           has_trait(packet->ifindex, kOnlyOwnFrames) && !wrapped_at(shared().exits, packet->ifindex).has_guests.get();
   }
   // Nothing would tell whose a packet out of WireGuard is, so a member pays for all of those here.
   if (shared().has_uplinks || static_cast<WireGuard>(read_wireguard(packet, words)) != WireGuard::kData) return 1;
@@ -85,7 +82,7 @@ int pass_unless_malformed(CoreMemory& core, Content content) {
 // Most packets are for none of the machine's addresses, and find the daemon running.
 bool is_plainly_forwarded(const Packet& packet, const Frame& frame) {
   const Address& to = frame.header.destination;
-  return !is_multicast(to) && !shared().own_filter.may_hold(to) && packet.pkt_type != kForOtherHost;
+  return !is_multicast(to) && !shared().own_filter.may_hold(to) && packet.pkt_type != kForOtherHost && frame.protocol != kFragment;
 }
 
 // A packet that a surcharge or a probe may be waiting for must say whose it is.
@@ -118,16 +115,17 @@ int come_in_at_port(Packet& packet) {
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
-  if (shared().has_closed_bills.get()) return kDrop;
+  const bool is_guarded = needs_receipt();
+  if (shared().has_closed_bills.get() || (is_guarded && forfeits(payment.cap, frame.header.length) != 0)) return kDrop;
   bill(*core, payment.cap, frame.header.length);
   if (payment.cap != kUnpagedCap) frame.paid.at(end) = payment.cap;
-  return needs_receipt() ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
+  return is_guarded ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
 }
 
 int come_in_at_side(Packet& packet) {
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
   // A container can put anything in those fields.
-  if (has_trait(packet.ifindex, kInner | kWraps | kOpaque)) {
+  if (has_trait(packet.ifindex, kInner | kWraps | kOpaque | kUnwraps)) {
     ShortStamp::set_index(packet, packet.tc_index);
     if (Stamp::on(packet).exists()) return kGoOn;
   } else {

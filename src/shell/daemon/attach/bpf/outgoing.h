@@ -43,7 +43,7 @@ Step take_unpaid(Packet& packet, Frame& frame) {
   return Step::kCollect;
 }
 
-// At an uplink. The source before NAT or a tunnel pays, unless NAT has given the packet to another member.
+// The source before NAT or a tunnel pays, unless NAT has given the packet to another member.
 Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
   Stamp::remove_from(packet);
   Address& source = frame.header.source;
@@ -54,16 +54,30 @@ Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
 
 // At an uplink, a member's address pays whoever sends from it, and a tunnel's packet only by its stamp.
 bool is_own_packet(Packet& packet, Frame& frame) {
-  if (packet.ingress_ifindex != 0 && (packet.sk == nullptr || !has_trait(packet.ingress_ifindex, kReturns)))
+  // The machine's own packets can come in again, as at the other end of a veth. Routing would take their socket.
+  if (packet.ingress_ifindex != 0 &&
+      (packet.sk == nullptr || !is_own(frame.header.source) || !has_trait(packet.ingress_ifindex, kInner)))
     return false;
   if (shared().has_uplinks && packet.sk == nullptr && frame.is_wrapped) return true;
   return is_sent_by_machine(&packet, words_of(frame)) != 0 &&
          !(shared().has_uplinks && !is_own(frame.header.source) && is_member(slot_of(frame.header.source)));
 }
 
+// Whether a filter has copied a frame for the machine before that could route it. The filter makes its own
+// device the incoming one.
+bool is_mirrored(Packet& packet, const Frame& frame) {
+  const std::uint64_t own = facts_of(packet.ingress_ifindex).link_address;
+  return frame.link_bytes != 0 && own != 0 && link_address(packet, LinkEnd::kReceiver) == own &&
+         !has_own_link_address(packet, LinkEnd::kSender);
+}
+
 Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   const Stamp stamp = Stamp::on(packet);
   if (is_unpaid(packet)) {
+    if (!has_trait(packet.ifindex, kReturns) && is_mirrored(packet, frame)) {
+      remove_stamps(packet);
+      return Step::kPass;
+    }
     const bool may_reach_machine =
         has_trait(packet.ifindex, kReturns) ||
         (!is_port && is_own(frame.header.destination) && has_trait(packet.ifindex, kInner) &&
@@ -71,7 +85,8 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
     return may_reach_machine ? pass_on(packet) : take_unpaid(packet, frame);
   }
   if (stamp.is(Stamp::kFromMember)) return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
-  if (stamp.is(Stamp::kOwn) && packet.sk == nullptr && frame.is_wrapped) return pass_on(packet);
+  if (stamp.is(Stamp::kOwn) && frame.is_wrapped && (packet.sk == nullptr || is_own_packet(packet, frame)))
+    return pass_on(packet);
   Stamp::remove_from(packet);
   // Release 0.5.0 gives the machine's own packets a note too.
   if (!stamp.is(Stamp::kReceipt)) return packet.sk != nullptr && is_own_packet(packet, frame) ? Step::kPass : Step::kDrop;
@@ -79,9 +94,11 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   return Step::kDepart;
 }
 
-// Below a tunnel, only a stamp tells the machine's own packets without a socket from forwarded ones.
+// Below a tunnel, only a stamp tells the machine's own packets without a socket from forwarded ones. The
+// copies for several far ends have none. TCP keeps the times by which it paces.
 Step pass_own(Packet& packet) {
-  const bool needs_stamp = packet.sk == nullptr && has_trait(packet.ifindex, kWraps) && passes_stamps(packet);
+  const bool needs_stamp = (packet.sk == nullptr || delivery_time(packet) == 0) &&
+                           has_trait(packet.ifindex, kWraps) && passes_stamps(packet);
   return !needs_stamp || Stamp::of_own().put_on(packet) ? Step::kPass : Step::kDrop;
 }
 
@@ -141,10 +158,13 @@ template <bool kIsPort>
   CapId cap = 0;  // That it has paid last at this hook.
   if (is_released(packet)) {
     cap = release_of(packet).payer;
-    owes_port = owes_port && release_of(packet).origin.toll.direction != end;
+    // With br_netfilter, a bridge itself passes on a frame that NAT turns back, past its own hooks.
+    owes_port = (kIsPort || has_trait(packet.ifindex, kBelowFirewall)) && content == Content::kIp &&
+ release_of(packet).origin.toll.direction != end;
     if (take_back_outgoing(&packet, words_of(frame)) != kGoOn) return kDrop;
   } else if (!owes_port || has_stamp || packet.ingress_ifindex == 0 ||
-             has_trait(packet.ingress_ifindex, kReturns)) {
+             has_trait(packet.ingress_ifindex, kReturns) ||
+             (packet.sk != nullptr && shared().own_filter.may_hold(frame.header.source))) {
     const auto step =
         static_cast<Step>(judge_outgoing(&packet, words_of(frame), content == Content::kIp, kIsPort));
     if (step == Step::kPass) return kGoOn;
@@ -153,6 +173,7 @@ template <bool kIsPort>
       return kDrop;
     }
     if (step == Step::kCollect) {
+      owes_port |= !kIsPort && has_trait(packet.ifindex, kBelowFirewall);
       const Payment payment = pay_once(packet, *core, frame, opposite(end));
       if (payment.action != kGoOn) return payment.action;
       cap = payment.cap;
@@ -162,7 +183,7 @@ template <bool kIsPort>
     // It has crossed a tunnel that is a port too.
     if (frame.is_wrapped && frame.is_billed_above && frame.paid.at(end) != 0) owes_port = false;
   }
-  if (kIsPort && owes_port) {
+  if (owes_port) {
     bill(*core, cap, frame.header.length);
     frame.is_billed_above = false;
     const Payment payment = pay_once(packet, *core, frame, end);

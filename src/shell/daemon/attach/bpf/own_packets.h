@@ -15,17 +15,27 @@ namespace tidegate::attach {
 // By their offsets in an Ethernet header.
 enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
 
-[[nodiscard]] inline bool has_own_link_address(Packet& packet, LinkEnd end) {
-  const DeviceFacts facts = facts_of(packet.ifindex);
+[[nodiscard]] inline std::uint64_t link_address(Packet& packet, LinkEnd end) {
   std::uint64_t address = 0;
   call<BPF_FUNC_skb_load_bytes>(&packet, static_cast<unsigned>(end), &address, ETH_ALEN);
-  return (facts.traits & kBare) != 0 || address == facts.link_address;
+  return address;
+}
+
+[[nodiscard]] inline bool has_own_link_address(Packet& packet, LinkEnd end) {
+  const DeviceFacts facts = facts_of(packet.ifindex);
+  return (facts.traits & kBare) != 0 || link_address(packet, end) == facts.link_address;
+}
+
+[[nodiscard]] inline Published<std::uint64_t>& place_of_own(std::uint64_t link_address) {
+  return wrapped_at(shared().own_link_addresses, scramble(link_address) >> 32U);
 }
 
 // While no daemon runs, nothing tells the programs of the machine's new IP addresses.
-[[nodiscard]] inline bool may_have_new_address(Packet& packet, LinkEnd end) {
-  return has_daemon_gone() && !wrapped_at(shared().exits, packet.ifindex).has_guests.get() &&
-         has_own_link_address(packet, end);
+extern "C" [[gnu::noinline]] int may_have_new_address(__sk_buff* packet, unsigned end) {
+  if (!has_daemon_gone() || wrapped_at(shared().exits, packet->ifindex).has_guests.get()) return 0;
+  const std::uint64_t address = link_address(*packet, static_cast<LinkEnd>(end));
+  return has_own_link_address(*packet, static_cast<LinkEnd>(end)) ||
+         (address != 0 && place_of_own(address).get() == address);
 }
 
 // Whether one of the machine's tunnels may have made it.
@@ -78,19 +88,26 @@ extern "C" [[gnu::noinline]] int is_sent_by_machine(__sk_buff* packet, FrameWord
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   const bool has_own_source = is_own(frame.header.source);
+  const auto may_be_new = [&] { return may_have_new_address(packet, static_cast<unsigned>(LinkEnd::kSender)) != 0; };
   const bpf_sock* const socket = packet->sk;
   if (socket == nullptr) {
     if (frame.is_in_pppoe) return 0;
-    if (!has_own_source) return !may_be_tunnel(frame) && may_have_new_address(*packet, LinkEnd::kSender);
-    return !may_be_tunnel(frame) || static_cast<WireGuard>(read_wireguard(packet, words)) == WireGuard::kControl;
+    if (!has_own_source) return !may_be_tunnel(frame) && may_be_new();
+    // The copies that a bridge makes have no socket either.
+    return !may_be_tunnel(frame) || is_multicast(frame.header.destination) || is_own(frame.header.destination) ||
+           static_cast<WireGuard>(read_wireguard(packet, words)) == WireGuard::kControl;
   }
-  const Owner owner = owner_of(*packet, *socket);
-  if (has_own_source) return owner != Owner::kGuest;
   // A switch in user space sends other hosts' frames by a packet socket.
-  if (owner == Owner::kMachine && socket->family != kPacketSocket) return 1;
-  if (owner != Owner::kGuest && may_have_new_address(*packet, LinkEnd::kSender)) return 1;
+  const bool is_raw = socket->family == kPacketSocket;
+  const Owner owner = owner_of(*packet, *socket);
+  if (owner == Owner::kMachine && !is_raw) {
+    const std::uint64_t sender = frame.link_bytes == 0 ? 0 : link_address(*packet, LinkEnd::kSender);
+    place_of_own(sender).update(sender);
+    return 1;
+  }
+  if (owner != Owner::kGuest && (has_own_source || may_be_new())) return 1;
   if (owner != Owner::kMachine && !stays_on_link(frame.header.destination) &&
- has_own_link_address(*packet, LinkEnd::kSender))
+      has_own_link_address(*packet, LinkEnd::kSender))
     wrapped_at(shared().exits, packet->ifindex).has_guests.update(true);
   return 0;
 }

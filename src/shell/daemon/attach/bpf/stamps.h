@@ -50,11 +50,11 @@ class Stamp {
     // It has crossed a port for nothing, as it seemed to be for the machine. If it is forwarded after all, it
     // pays at its first outgoing hook. The stamp has the address that would have paid at the port.
     kUnpaid = 1,
-    // It is a member's, and may be on its way to an uplink. The stamp has its source, which NAT may change.
+    // It is a member's, and has yet to cross a port. The stamp has its source, which NAT or a tunnel may hide.
     kFromMember,
     // It is forwarded, and the stamp has the caps that it has paid, for the surcharge of any queue ahead.
     kReceipt,
-    kOwn,      // The machine has sent it into a tunnel, by no socket.
+    kOwn,      // The machine has sent it into a tunnel, where it may lose its socket.
     kRelease,  // It is on its way back from the daemon, and the stamp names its Release.
   };
 
