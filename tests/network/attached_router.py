@@ -223,6 +223,12 @@ class AttachedRouter:
         return run([self.program, *command.split(), "--endpoint", "http://127.0.0.1:7443",
                     "--token-file", self.folder / "tokens"])
 
+    def shell(self, commands: str) -> None:
+        """As an administrator types them."""
+        run(["env", f"PATH={os.path.dirname(self.program)}:{os.environ['PATH']}",
+             "TIDEGATE_ENDPOINT=http://127.0.0.1:7443", f"TIDEGATE_TOKEN_FILE={self.folder / 'tokens'}",
+             "sh", "-ec", commands])
+
     def override(self, mode: str) -> None:
         run([self.program, "override", mode, "--all", "--config", self.folder / "region.json"])
 

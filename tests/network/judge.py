@@ -42,7 +42,7 @@ class Judge(RouterTest):
         if scene.peer_is_member:
             self.router.tidegate(f"group set shop --cap {CAP}bps --members {scene.peer[1]}")
         members = " ".join(scene.members or [scene.member[1]])
-        self.router.tidegate(f"group set acme --cap {cap} --members {members} --wait")
+        self.router.shell(scene.commands or f"tidegate group set acme --cap {cap} --members {members} --wait")
         self.gaps_at_start = self.gap_seconds()
         for step in scene.later:
             step()

@@ -6,6 +6,8 @@ Linux which a small kernel lacks are in module_layouts.py.
 import dataclasses
 import json
 import os
+import pathlib
+import re
 import shutil
 import subprocess
 import unittest
@@ -15,6 +17,7 @@ from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, is_soon
 from network import eventually, run, words_for
 from wiring import SECOND, bridge_over, filter_all, nft, on, on_router, spare_port, tunnel
 
+MANUAL = pathlib.Path(__file__).parents[2] / "docs/attaching.md"
 UPLINK = "198.51.100.1"  # The router's address there.
 PUBLIC = "203.0.113.9"
 LOCAL_PEER = "100.64.0.9"  # In no group, and on the member's subnet.
@@ -29,6 +32,8 @@ class Scene:
     attach: list = dataclasses.field(default_factory=lambda: ["lan0"])
     uplinks: list = dataclasses.field(default_factory=list)
     xdp: list = dataclasses.field(default_factory=list)
+    entry: dict = dataclasses.field(default_factory=dict)  # More of the server's settings.
+    commands: str = ""  # For a shell. They make the group `acme`, in place of the judge.
     at_clsact: bool = False
     member: tuple = ("customer", MEMBERS[0])  # A host and an address.
     peer: tuple = ("internet", OUTSIDE[0])
@@ -44,7 +49,7 @@ class Scene:
     later: list = dataclasses.field(default_factory=list)  # Functions to call once the server is ready.
 
     def settings(self):
-        return {name: getattr(self, name) for name in ("uplinks", "xdp") if getattr(self, name)}
+        return {name: getattr(self, name) for name in ("uplinks", "xdp") if getattr(self, name)} | self.entry
 
     def neighbours(self):
         """The ends to which the machine itself talks."""
@@ -75,6 +80,15 @@ def uplinks(*devices):
     def step(scene):
         scene.attach, scene.uplinks = [], list(devices)
     return named(f"uplink_{word_for(devices)}", step)
+
+
+def recipe(heading):
+    """The server's entry and the commands are those under that heading of the manual."""
+    def step(scene):
+        section = MANUAL.read_text().partition(f"### {heading}\n")[2]
+        entry, scene.commands = re.search(r"```json\n(.*?)```\s*```sh\n(.*?)```", section, re.S).groups()
+        scene.attach, scene.entry = [], json.loads(entry)
+    return named("recipe_for_" + heading.lower().replace(" ", "_"), step)
 
 
 def later(step, member=None):

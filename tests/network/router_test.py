@@ -85,10 +85,10 @@ class RouterTest(unittest.TestCase):
         time.sleep(0.2)
         return self.router.handed_over() - handed_over < (len(flow.times) - arrived) / 2
 
-    def expect_bill(self, direction, *flows):
+    def expect_bill(self, direction, *flows, group="acme"):
         arrived = LENGTH * sum(len(flow.times) for flow in flows)
-        eventually(lambda: self.billed(direction) >= arrived, 20)
-        self.assertEqual(self.billed(direction), arrived)
+        eventually(lambda: self.billed(direction, group) >= arrived, 20)
+        self.assertEqual(self.billed(direction, group), arrived)
 
     def expect_full_cap(self, *flows, cap=CAP, since=0.0):
         self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap)

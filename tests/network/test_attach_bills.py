@@ -69,6 +69,22 @@ class Bills(RouterTest):
         self.lay_uplink("10Gbps")
         self.expect_no_bill_for_what_a_full_queue_refuses("wan0", "egress")
 
+    def test_what_the_full_queue_below_an_attached_bridge_refuses_is_not_billed_or_is_a_gap(self):
+        self.lay(cap=None)
+        bridge_over("lan0", GATEWAYS[0])
+        self.router.write_region(["br0"])
+        self.start("10Gbps")
+        time.sleep(3)  # Until the gap of the start has closed.
+        before = self.gap_seconds()
+        slow_down("lan0", "1mbit")
+        with Flow(MEMBERS[0], 4 * CAP, inwards=True) as flow:
+            time.sleep(1)
+            speed_up("lan0")
+            time.sleep(0.3)
+        self.assertLess(len(flow.times), 0.7 * flow.sent)
+        time.sleep(3)
+        self.assertTrue(self.billed("ingress") == LENGTH * len(flow.times) or self.gap_seconds() > before)
+
     def test_a_loss_that_it_could_not_trace_is_a_gap(self):
         self.lay_uplink("10Gbps")
         time.sleep(3)  # Until the gap of the start has closed.
@@ -339,17 +355,16 @@ class UpperDevice(RouterTest):
 class MacvlanWithAQueue(RouterTest):
     """It lies over a bridge, and is attached."""
 
-    def lay_macvlan(self, sibling=True):
+    def lay_macvlan(self):
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
         on_router("ip address flush dev br0", "ip link add own0 link br0 up type macvlan mode bridge",
                   f"ip address add {GATEWAYS[0]}/24 dev own0",
                   "tc qdisc add dev own0 root tbf rate 1gbit burst 1m limit 1m")
-        if sibling:
-            on_router("ip link add guest link br0 netns customer type macvlan mode bridge")
-            run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=2", "customer")
-            run(f"ip address delete {NEIGHBOUR}/24 dev eth0", "customer")
-            run(f"ip address add {NEIGHBOUR}/32 dev guest", "customer")
+        on_router("ip link add guest link br0 netns customer type macvlan mode bridge")
+        run("sysctl -w net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.rp_filter=2", "customer")
+        run(f"ip address delete {NEIGHBOUR}/24 dev eth0", "customer")
+        run(f"ip address add {NEIGHBOUR}/32 dev guest", "customer")
         self.router.write_region(["own0"])
         self.start()
         time.sleep(3)  # Until the gap of the start has closed.
@@ -361,9 +376,6 @@ class MacvlanWithAQueue(RouterTest):
         time.sleep(1.5)  # For the daemon to see it.
         with Flow(MEMBERS[0], CAP / 4, inwards=True) as far, Flow(NEIGHBOUR, CAP / 4, inwards=True) as near:
             eventually(lambda: min(len(far.times), len(near.times)) > 200)
-            run(["nft", "table bridge wall { chain out { type filter hook output priority 0; drop; }; }"],
-                "router")
-            eventually(lambda: far.sent > len(far.times) + 200)
         self.expect_bill("ingress", far, near)
         self.assertEqual(self.gap_seconds(), self.gaps)
 

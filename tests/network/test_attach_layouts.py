@@ -11,7 +11,7 @@ import layouts as lay
 import module_layouts as mod
 from attached_router import skip_without_bpf
 from judge import Judge
-from layouts import attach, later, uplinks
+from layouts import attach, later, recipe, uplinks
 from network import enter_own_namespaces
 from router_test import RouterTest
 
@@ -33,7 +33,7 @@ TABLE = {
         (POLICED, CARD, lay.ipv6),
         (POLICED, CARD, lay.clsact),
         (POLICED, CARD, lay.xdp),
-        (POLICED, CARD, lay.masquerading),
+        (POLICED, recipe("A router"), lay.masquerading),
         (POLICED, CARD, lay.destination_nat, lay.masquerading),
         (POLICED, CARD, lay.one_to_one_nat),
         (POLICED, attach("lan0", "wan0"), lay.peer_is_member),
@@ -77,14 +77,14 @@ TABLE = {
         (POLICED, UPLINK, lay.masquerading),
         (POLICED, UPLINK, later(lay.masquerading)),
         (POLICED, UPLINK, lay.container_on_a_bridge),
-        (POLICED, UPLINK, lay.container_on_a_bridge, lay.masquerading),
+        (POLICED, recipe("Containers"), lay.container_on_a_bridge, lay.masquerading),
         (POLICED, UPLINK, lay.routed_container),
         (POLICED, UPLINK, lay.macvlan_container),
     ],
     "Hosts": [
         (POLICED, UPLINK, lay.hypervisor),
         (POLICED, UPLINK, lay.hypervisor, lay.guests_firewall),
-        (POLICED, TAPS, lay.hypervisor),
+        (POLICED, recipe("A hypervisor"), lay.hypervisor),
         (POLICED, TAPS, lay.hypervisor, lay.guests_firewall),
         (POLICED, TAPS, lay.hypervisor, lay.guest_as_peer),
         (POLICED, TAPS, lay.hypervisor, lay.other_guest, later(lay.other_guest_goes)),
@@ -123,12 +123,12 @@ TABLE = {
         (POLICED, attach("br0"), lay.lan_bridge, mod.fq_on_ifbs, lay.masquerading),
         (POLICED, CARD, mod.srv6_to_peer),
         (POLICED, CARD, mod.flowtable, lay.masquerading),
-        (refused("flowtable"), attach("br0"), lay.lan_bridge, mod.flowtable, lay.masquerading),
-        (refused("flowtable"), attach("vlan7"), mod.lan_vlan, mod.flowtable),
-        (refused("flowtable"), attach("br0"), mod.lan_vlan, mod.bridge_over_vlan, mod.flowtable),
+        (POLICED, attach("br0"), lay.lan_bridge, mod.flowtable, lay.masquerading),
+        (POLICED, attach("vlan7"), mod.lan_vlan, mod.flowtable),
+        (POLICED, attach("br0"), mod.lan_vlan, mod.bridge_over_vlan, mod.flowtable),
         (refused("flowtable"), attach("vlan7"), mod.vlan_in_a_vlan, mod.flowtable),
         (refused("flowtable"), attach("vlan7"), mod.vlan_on_a_filtering_bridge, mod.flowtable),
-        (marked("flowtable"), attach("br0"), lay.lan_bridge, later(mod.flowtable)),
+        (marked("flowtable"), attach("vlan7"), mod.vlan_on_a_filtering_bridge, later(mod.flowtable)),
         (POLICED, CARD, lay.lan_bridge, mod.flowtable, lay.masquerading),
         (POLICED, UPLINK, lay.lan_bridge, mod.flowtable, lay.masquerading),
         (POLICED, UPLINK, mod.vlan_on_a_filtering_bridge, mod.flowtable),

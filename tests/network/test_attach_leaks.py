@@ -9,9 +9,8 @@ import threading
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, is_soon_back_in_front, masquerade, put_in_front,
-                             skip_without_bpf)
-from flows import CAP, STRICT, Flow, fullest_second
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, is_soon_back_in_front, put_in_front, skip_without_bpf
+from flows import CAP, Flow
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from wiring import open_tun
@@ -88,38 +87,26 @@ class Leaks(RouterTest):
                     self.expect_bill("ingress" if inwards else "egress", flow)
                 self.doCleanups()
 
-    def test_caps_what_an_incoming_program_in_front_accepts_though_the_daemon_is_slow_to_notice(self):
+    def expect_a_gap_and_then_the_cap(self, side, pause):
         self.lay()
-        with self.thread_paused("devices"):
-            put_in_front("ingress")
-            with Flow(MEMBERS[0], 2 * CAP) as flow:
-                eventually(lambda: len(flow.times) > 4000, 20)
-        self.expect_full_cap(flow)
-        self.expect_bill("egress", flow)
-
-    def test_drops_what_an_incoming_program_in_front_accepts_while_no_daemon_runs(self):
-        self.lay()
-        with self.server_paused():
-            put_in_front("ingress")
-            time.sleep(0.1)
-            self.expect_only_the_routers_own_traffic()
-            masquerade()
-            self.expect_only_the_routers_own_traffic()
-        self.expect_cap_once_the_daemon_has_resumed(inwards=False)
-
-    def test_known_issue_caps_what_a_program_in_front_accepts_while_no_daemon_runs(self):
-        self.lay()
-        with self.server_paused():
-            put_in_front("egress")
-            with Flow(MEMBERS[0], 2 * CAP, inwards=True) as flow:
-                eventually(lambda: fullest_second(flow) > STRICT * CAP, 10)  # If not, it has been mended.
-        self.expect_cap_once_the_daemon_has_resumed(inwards=True)
-
-    def expect_cap_once_the_daemon_has_resumed(self, inwards):
+        time.sleep(3)  # Until the gap of the start has closed.
+        with pause:
+            put_in_front(side)
+            began = time.time()
+            with Flow(MEMBERS[0], 2 * CAP, inwards=side == "egress") as leak:
+                time.sleep(3)
         eventually(self.router.is_leased)
-        with Flow(MEMBERS[0], 2 * CAP, inwards) as flow:
+        if leak.times:
+            eventually(lambda: self.gap_seconds() >= int(leak.times[-1] - began), 20)
+        with Flow(MEMBERS[0], 2 * CAP, inwards=side == "egress") as flow:
             time.sleep(2.5)
         self.expect_full_cap(flow, since=flow.times[0] + 0.5)
+
+    def test_the_whole_time_in_which_it_was_slow_to_notice_an_incoming_program_in_front_is_a_gap(self):
+        self.expect_a_gap_and_then_the_cap("ingress", self.thread_paused("devices"))
+
+    def test_the_whole_pause_in_which_an_outgoing_program_got_in_front_is_a_gap(self):
+        self.expect_a_gap_and_then_the_cap("egress", self.server_paused())
 
 
 if __name__ == "__main__":

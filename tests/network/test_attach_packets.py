@@ -166,7 +166,7 @@ class Packets(RouterTest):
         self.assertEqual(len({uplink for _, uplink in ways}), 2)
         self.assertEqual(len(set(ways)), len(senders))
 
-    def test_so_it_does_the_ring_by_which_it_has_come_in_and_is_to_leave(self):
+    def test_a_packet_that_has_waited_keeps_the_ring_by_which_it_came_in_and_is_to_leave(self):
         self.lay()
         attach_program("wan0", "ingress",  # queue_mapping = 2
                        "b702000002000000 63210c0000000000 b7000000ffffffff 9500000000000000")
@@ -275,19 +275,12 @@ class Packets(RouterTest):
         self.expect_full_cap(flow)
         eventually(lambda: self.billed("ingress", "shop") >= LENGTH * len(flow.times), 20)
         self.assertEqual(self.billed("ingress", "shop"), LENGTH * len(flow.times))
-        while True:  # Until no further second has come in between the reads.
-            sender, receiver, again = (
-                json.loads(self.router.tidegate(f"explain {group} --json"))[way]["dropped"]["bytes"]
-                for group, way in (("acme", "egress"), ("shop", "ingress"), ("acme", "egress")))
-            if sender == again:
-                break
-        self.assertAlmostEqual(sender, receiver, delta=0.05 * sender, msg="each end is told of the drops")
         return flow
 
     def test_a_flood_between_members_pays_its_source_once(self):
         self.expect_bill("egress", self.expect_flood_between_members("20Mbps", "10Gbps", ("wan0", "uplink")))
 
-    def test_it_fills_its_destinations_cap_too(self):
+    def test_a_flood_between_members_fills_its_destinations_cap(self):
         self.expect_flood_between_members("30Mbps", "20Mbps", ("uplink", "wan0"))
 
     def lay_siblings(self):

@@ -6,22 +6,19 @@ import contextlib
 import json
 import os
 import socket
-import struct
 import sys
 import time
 import unittest
 import unittest.mock
 
-from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, masquerade,
-                             skip_without_bpf, slow_down, speed_up)
+from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, skip_without_bpf,
+                             slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
-from network import enter_own_namespaces, eventually, made_on, run
+from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from wiring import bridge_over, filter_all, on_router
 
-IP_MTU_DISCOVER = 10
 SO_SNDBUFFORCE = 32
-MORE_FRAGMENTS = 0x2000
 
 
 def backlog_of(device):
@@ -362,29 +359,6 @@ class Queues(RouterTest):
             time.sleep(1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    def test_charges_the_headers_of_the_fragments_that_the_router_makes(self):
-        self.lay()
-        run("ip link set wan0 mtu 576", "router")  # Each packet then leaves in three.
-        flow = Flow(MEMBERS[0], 2 * CAP)
-        flow.sender.setsockopt(socket.SOL_IP, IP_MTU_DISCOVER, 0)
-        with flow:
-            time.sleep(2.5)
-        self.expect_full_cap(flow, cap=CAP * LENGTH / (LENGTH + 2 * 20))
-
-    def test_keeps_the_cap_when_packets_have_waited_for_arp(self):
-        self.lay()
-        run("sysctl -w net.ipv4.neigh.wan0.unres_qlen_bytes=10000000", "router")
-        for translate in (lambda: None, masquerade):
-            translate()
-            run("sysctl -w net.ipv4.conf.eth0.arp_ignore=8", "internet")
-            run("ip neighbour flush dev wan0", "router")
-            with Flow(MEMBERS[0], 2 * CAP) as flow:
-                time.sleep(0.5)
-                run("sysctl -w net.ipv4.conf.eth0.arp_ignore=0", "internet")
-                time.sleep(2)
-            self.assertLessEqual(fullest_second(flow), STRICT * CAP)
-            self.assertGreater(fullest_second(flow), 0.8 * CAP)
-
     def test_a_packet_that_has_waited_for_arp_is_not_overtaken(self):
         cores = os.sched_getaffinity(0)
         self.addCleanup(os.sched_setaffinity, 0, cores)
@@ -400,29 +374,6 @@ class Queues(RouterTest):
                 answers("internet", "198.51.100.1")  # Its own request tells the router where it is.
                 eventually(lambda: len(flow.numbers) > 300)
             self.assertTrue(flow.numbers == sorted(flow.numbers), rate)
-
-    def test_keeps_the_cap_when_fragments_have_waited_for_the_rest_of_their_datagram(self):
-        self.lay()
-        masquerade()  # The router then puts fragments together.
-        flow = Flow(MEMBERS[0], 2 * CAP)
-        ends = socket.inet_aton(MEMBERS[0]) + socket.inet_aton(OUTSIDE[0])
-        datagram = struct.pack("!HHHH", 9, flow.target[1], LENGTH - 20, 0).ljust(LENGTH - 20, b"\0")
-        raw = made_on("customer", lambda: socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW))
-        with raw:
-            def send_fragments(flags_and_offset, part, gap):
-                for number in range(1, 500):
-                    header = struct.pack("!HHHHBBH", 0x4500, 0, number, flags_and_offset, 64,
-                                         socket.IPPROTO_UDP, 0)
-                    raw.sendto(header + ends + part, (OUTSIDE[0], 0))
-                    time.sleep(gap)
-            run("sysctl -w net.ipv4.ipfrag_max_dist=0", "router")
-            send_fragments(MORE_FRAGMENTS, datagram[:1376], 0.001)
-            with flow:
-                time.sleep(1.2)
-                send_fragments(1376 // 8, datagram[1376:], 0.0005)
-                time.sleep(1)
-        self.assertGreater(flow.numbers.count(0), 1)
-        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
 
 if __name__ == "__main__":

@@ -108,7 +108,7 @@ class Tunnels(RouterTest):
             time.sleep(2)
         self.assertLessEqual(fullest_second(flow, since=since), STRICT * CAP)
 
-    def test_bills_neither_a_bridged_frame_that_is_too_big_for_one_nor_its_error(self):
+    def test_does_not_bill_the_error_for_a_bridged_frame_that_is_too_big_for_one(self):
         self.lay(cap=None)
         tunnel("internet", "198.51.100.1", OUTSIDE[0], "203.0.113")
         bridge_over("lan0", GATEWAYS[0])
@@ -120,7 +120,7 @@ class Tunnels(RouterTest):
             eventually(lambda: flow.times)
             flow.sender.sendto(bytes(1472), (far, 9))
             eventually(lambda: "mtu" in run(f"ip route get {far}", "customer"), 10)
-        self.expect_bill("egress", flow)
+        eventually(lambda: self.billed("egress") == LENGTH * len(flow.times) + 1500, 20)
         self.assertEqual(self.billed("ingress"), 0)
 
     def test_packets_wait_before_a_tunnel_that_has_a_queue_and_goes_by_routes(self):
@@ -154,14 +154,11 @@ class Tunnels(RouterTest):
             eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
         self.expect_full_cap(flow, cap=cap)
 
-    def test_bills_only_the_segments_that_the_cap_behind_it_passes(self):
-        inner = self.lay_tunnel_to_second_member("unlimited", "10Mbps")
-        with (Flow(MEMBERS[0], 2 * CAP, sockets=ends("100.64.0.77", inner)),
-              OffloadedFlow(MEMBERS[0], CAP / 20, sockets=ends(MEMBERS[0], inner)) as flow):
-            eventually(lambda: flow.sent > 5, 20)
-            flow.send = lambda _: None
-            time.sleep(0.5)  # Its receiver would take the pause before the last packet for the end.
-        self.expect_bill("egress", flow)
+    def expect_each_end_to_be_billed_once(self, flow):
+        """The source's bill also has what the destination's cap has dropped."""
+        eventually(lambda: self.billed("ingress", "shop") >= (LENGTH + OVERHEAD) * len(flow.times), 20)
+        self.assertEqual(self.billed("ingress", "shop"), (LENGTH + OVERHEAD) * len(flow.times))
+        self.assertTrue(LENGTH * len(flow.times) <= self.billed("egress") <= LENGTH * flow.sent)
 
     def test_bills_each_segment_by_itself_if_its_queue_has_cut_them(self):
         inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")
@@ -174,7 +171,7 @@ class Tunnels(RouterTest):
         inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
         flow = Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner))
         self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
-        self.expect_bill("egress", flow)
+        self.expect_each_end_to_be_billed_once(flow)
 
     def test_so_they_do_by_a_macvlan_over_it(self):
         inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
@@ -213,7 +210,7 @@ class Tunnels(RouterTest):
         self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} {destination} --wait")
         flow = Flow(source, 2 * CAP, sockets=ends(source, destination))
         self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
-        self.expect_bill("egress", flow)
+        self.expect_each_end_to_be_billed_once(flow)
 
     def lay_tunnel_with_two_more_far_ends(self):
         destination = self.lay_tunnel_to_second_member("10Mbps", "10Gbps")

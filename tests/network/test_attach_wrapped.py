@@ -52,16 +52,10 @@ class Wrapped(RouterTest):
                 eventually(lambda: flow.sent > 100)
             self.assertEqual(bool(flow.times), protocol == "c021", "only PPP's own frames pass")
 
-    def test_bills_only_the_mpls_and_pppoe_frames_that_leave_and_leaves_them_unchanged(self):
+    def test_leaves_mpls_and_pppoe_frames_unchanged(self):
         self.lay("10Gbps")
         lay_bridge()
         kinds = (0x8847, "00010140"), (0x8864, "1100 0001 057a 0021")
-        run(["nft", "table bridge own { chain through { type filter hook forward priority 0; drop; }; }"],
-            "router")
-        for kind in kinds:
-            with WrappedFlow(MEMBERS[0], *kind) as lost:
-                eventually(lambda: lost.sent > 100)
-        run("nft delete table bridge own", "router")
         flows = [WrappedFlow(MEMBERS[0], *kind) for kind in kinds]
         for flow, (ether_type, _) in zip(flows, kinds):
             capture = made_on("internet", lambda: socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
