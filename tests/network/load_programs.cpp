@@ -7,14 +7,15 @@
 #include "daemon/attach/program.h"
 
 int main() {
-  const absl::StatusOr<tidegate::attach::Program> program = tidegate::attach::Program::load(/*has_uplinks=*/false);
+  const absl::StatusOr<tidegate::attach::Program> program =
+      tidegate::attach::Program::load(/*has_uplinks=*/false);
   if (!program.ok()) {
     std::cout << program.status().message() << '\n';
     return 1;
   }
   std::cout << "the kernel accepts the programs\n";
-  for (const tidegate::Fd* const code : {&program->port_in, &program->port_out, &program->side_in,
- &program->side_out, &program->early}) {
+  for (const tidegate::Fd* const code :
+       {&program->port_in, &program->port_out, &program->side_in, &program->side_out, &program->early}) {
     bpf_prog_info info{};
     std::uint32_t bytes = sizeof info;
     bpf_obj_get_info_by_fd(code->get(), &info, &bytes);

@@ -1,5 +1,5 @@
-// Has the kernel run an attached server's programs on single packets, with no daemon and no traffic. A process
-// can load them only once, so this is not a part of daemon_test.
+// Has the kernel run an attached server's programs on single packets, with no daemon and no traffic. A
+// process can load them only once, so this is not a part of daemon_test.
 #include <arpa/inet.h>
 #include <bpf/bpf.h>
 #include <gmock/gmock.h>
@@ -11,6 +11,8 @@
 
 #include <iostream>
 
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_replace.h"
 #include "daemon/attach/kernel_cores.h"
 #include "daemon/attach/pins.h"
 #include "net/clock.h"
@@ -54,8 +56,9 @@ struct Hop {
   std::string destination;
   std::size_t device = 0;
   bool is_forwarded = true;
-  bool has_lost_time = false;  // As when it has come out of a tunnel.
+  bool has_lost_time = false;    // As when it has come out of a tunnel.
   std::uint32_t first_word = 0;  // Of its UDP payload.
+  std::string wrapping;          // In hex, from the EtherType on, if it is not plain IP.
 };
 
 struct Outcome {
@@ -63,6 +66,11 @@ struct Outcome {
   std::map<CapId, std::uint64_t> billed;
   std::uint64_t time = 0;  // Its delivery time in the end.
 };
+
+std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
+  return out << ::testing::PrintToString(outcome.actions) << ", billed "
+             << ::testing::PrintToString(outcome.billed);
+}
 
 std::vector<std::uint8_t> frame_of(const Hop& hop) {
   const bool is_ipv4 = hop.source.find(':') == std::string::npos;
@@ -78,15 +86,20 @@ std::vector<std::uint8_t> frame_of(const Hop& hop) {
   inet_pton(is_ipv4 ? AF_INET : AF_INET6, hop.source.c_str(), &frame[ETH_HLEN + (is_ipv4 ? 12 : 8)]);
   inet_pton(is_ipv4 ? AF_INET : AF_INET6, hop.destination.c_str(), &frame[ETH_HLEN + (is_ipv4 ? 16 : 24)]);
   frame[ETH_HLEN + (is_ipv4 ? 20 : 40) + 8] = hop.first_word;
+  if (hop.wrapping.empty()) return frame;
+  const std::string bytes = absl::HexStringToBytes(absl::StrReplaceAll(hop.wrapping, {{" ", ""}}));
+  frame.insert(frame.erase(frame.begin() + 12, frame.begin() + ETH_HLEN), bytes.begin(), bytes.end());
   return frame;
 }
 
 class Verdicts : public ::testing::Test {
  protected:
   Verdicts() {
-    for (const auto& [address, slot] :
-         {std::pair{kMember, kFirst}, {kMemberOfIpv6, kFirst}, {kOtherMember, kSecond},
-          {kBlockedMember, kBlocked}, {kWaitingMember, kWaiting}})
+    for (const auto& [address, slot] : {std::pair{kMember, kFirst},
+                                        {kMemberOfIpv6, kFirst},
+                                        {kOtherMember, kSecond},
+                                        {kBlockedMember, kBlocked},
+                                        {kWaitingMember, kWaiting}})
       table_.insert(*parse_prefix(address), slot);
     for (CapId cap = 2; cap < 2 * kSlots; ++cap) {
       const GroupId slot = group_of(cap);
@@ -187,14 +200,17 @@ TEST_F(Verdicts, AnUploadIsBilledAtAMembersPortAndCarriesNothingOn) {
 }
 
 TEST_F(Verdicts, EachEndPaysOnceBetweenTwoMembersPorts) {
-  EXPECT_THAT(send({{program->port_in, kMember, kOtherMember}, {program->port_out, kMember, kOtherMember, 1}}),
-              has({kPassed, kPassed}, {{egress(kFirst), kLength}, {ingress(kSecond), kLength}}));
+  EXPECT_THAT(
+      send({{program->port_in, kMember, kOtherMember}, {program->port_out, kMember, kOtherMember, 1}}),
+      has({kPassed, kPassed}, {{egress(kFirst), kLength}, {ingress(kSecond), kLength}}));
 }
 
 TEST_F(Verdicts, AnUplinkChargesTheOppositeEnds) {
   shared_.has_uplinks = true;
-  EXPECT_THAT(send({{program->port_in, kMember, kOtherMember}}), has({kPassed}, {{ingress(kSecond), kLength}}));
-  EXPECT_THAT(send({{program->port_out, kMember, kOtherMember}}), has({kPassed}, {{egress(kFirst), kLength}}));
+  EXPECT_THAT(send({{program->port_in, kMember, kOtherMember}}),
+              has({kPassed}, {{ingress(kSecond), kLength}}));
+  EXPECT_THAT(send({{program->port_out, kMember, kOtherMember}}),
+              has({kPassed}, {{egress(kFirst), kLength}}));
 }
 
 TEST_F(Verdicts, ABlockedMemberIsDroppedBothWays) {
@@ -210,7 +226,10 @@ TEST_F(Verdicts, APacketOfACapWithoutALaneGoesToTheDaemonUnbilled) {
 TEST_F(Verdicts, WithoutADaemonOnlyTheMachinesOwnPacketsPass) {
   daemon_runs_ = false;
   EXPECT_THAT(send({{program->port_in, kBlockedMember, kRouter}}), has({kPassed}));
-  EXPECT_THAT(send({{.code = program->port_out, .source = kRouter, .destination = kBlockedMember, .is_forwarded = false}}),
+  EXPECT_THAT(send({{.code = program->port_out,
+                     .source = kRouter,
+                     .destination = kBlockedMember,
+                     .is_forwarded = false}}),
               has({kPassed}));
   describe(0, 0);
   for (const char* const source : {kMember, kOutside})
@@ -227,7 +246,8 @@ TEST_F(Verdicts, WithoutADaemonAPacketForANewAddressReachesTheMachineButIsNotFor
 TEST_F(Verdicts, AnUploadThatNatTurnsAwayFromTheMachinePaysByItsFirstSource) {
   for (const auto& [member, router, outside] :
        {std::array{kMember, kRouter, kOutside}, {kMemberOfIpv6, kRouterOfIpv6, kOutsideOfIpv6}}) {
-    const Outcome outcome = send({{program->port_in, member, router}, {program->side_out, router, outside, 1}});
+    const Outcome outcome =
+        send({{program->port_in, member, router}, {program->side_out, router, outside, 1}});
     EXPECT_THAT(outcome, has({kPassed, kPassed}, {{egress(kFirst), kLength}}));
     EXPECT_EQ(outcome.time, 0);
   }
@@ -243,15 +263,20 @@ TEST_F(Verdicts, AnUploadThatNatTurnsToAnotherMemberPaysBothEnds) {
 TEST_F(Verdicts, APacketOutOfATunnelPaysByItsOuterSource) {
   describe(1, kInner | kWraps);
   EXPECT_THAT(send({{program->port_in, kMember, kRouter},
-                    {.code = program->side_in, .source = "10.1.1.1", .destination = kOutside, .device = 1, .has_lost_time = true},
+                    {.code = program->side_in,
+                     .source = "10.1.1.1",
+                     .destination = kOutside,
+                     .device = 1,
+                     .has_lost_time = true},
                     {program->side_out, "10.1.1.1", kOutside, 2}}),
               has({kPassed, kPassed, kPassed}, {{egress(kFirst), kLength}}));
 }
 
 TEST_F(Verdicts, APacketForTheMachineCrossesAnInnerDeviceForNothing) {
   describe(1, kInner);
-  EXPECT_THAT(send({{program->port_in, kBlockedMember, kRouter}, {program->side_out, kBlockedMember, kRouter, 1}}),
-              has({kPassed, kPassed}));
+  EXPECT_THAT(
+      send({{program->port_in, kBlockedMember, kRouter}, {program->side_out, kBlockedMember, kRouter, 1}}),
+      has({kPassed, kPassed}));
 }
 
 TEST_F(Verdicts, AMembersWireGuardDataPaysAtThePortButItsHandshakeDoesNot) {
@@ -272,8 +297,9 @@ TEST_F(Verdicts, AMemberBehindNatPaysBothWaysAtAnUplink) {
 
 TEST_F(Verdicts, AnUplinkChargesAMembersAddressEvenIfASocketOfTheMachineSendsFromIt) {
   shared_.has_uplinks = true;
-  EXPECT_THAT(send({{.code = program->port_out, .source = kMember, .destination = kOutside, .is_forwarded = false}}),
-              has({kPassed}, {{egress(kFirst), kLength}}));
+  EXPECT_THAT(
+      send({{.code = program->port_out, .source = kMember, .destination = kOutside, .is_forwarded = false}}),
+      has({kPassed}, {{egress(kFirst), kLength}}));
 }
 
 TEST_F(Verdicts, TheCopiesOfAFloodedPacketAreBilledOnceAndTheNextPacketAgain) {
@@ -292,15 +318,18 @@ TEST_F(Verdicts, TheCopiesOfAFloodedPacketAreBilledOnceAndTheNextPacketAgain) {
 TEST_F(Verdicts, AReceiptIsNotBilledAgainAndDoesNotLeaveTheMachine) {
   shared_.gives_receipts.set(true);
   EXPECT_NE(send({{program->port_in, kMember, kOutside}}).time, 0);
-  const Outcome outcome = send({{program->port_in, kMember, kOutside}, {program->side_out, kRouter, kOutside, 1}});
+  const Outcome outcome =
+      send({{program->port_in, kMember, kOutside}, {program->side_out, kRouter, kOutside, 1}});
   EXPECT_THAT(outcome, has({kPassed, kPassed}, {{egress(kFirst), kLength}}));
   EXPECT_EQ(outcome.time, 0);
 }
 
 TEST_F(Verdicts, AContainerCannotBringAStampIn) {
   const std::uint64_t stamp = send({{program->port_in, kMember, kRouter}}).time;
-  EXPECT_THAT(send({{program->side_in, kOutside, kOutside, 1}, {program->side_out, kOutside, kOutside, 2}}, stamp).billed,
-              IsEmpty());
+  EXPECT_THAT(
+      send({{program->side_in, kOutside, kOutside, 1}, {program->side_out, kOutside, kOutside, 2}}, stamp)
+          .billed,
+      IsEmpty());
 }
 
 TEST_F(Verdicts, ANoteOfTheLastReleaseIsDroppedAndATrueTimeKept) {
@@ -310,17 +339,60 @@ TEST_F(Verdicts, ANoteOfTheLastReleaseIsDroppedAndATrueTimeKept) {
 
 TEST_F(Verdicts, AMemberBehindADeviceThatIsNoPortIsReported) {
   describe(1, kMayHideMember);
-  std::ignore = send({{program->side_in, kOutside, kMember, 1}, {program->side_in, kMember, kOtherMember, 1}});
+  std::ignore =
+      send({{program->side_in, kOutside, kMember, 1}, {program->side_in, kMember, kOtherMember, 1}});
   EXPECT_EQ(shared_.stray_device, 0);
   EXPECT_THAT(send({{program->side_in, kMember, kOutside, 1}}), has({kPassed}));
   EXPECT_EQ(shared_.stray_device, devices[1]);
 }
 
+Hop wrapped_upload(std::string wrapping) {
+  return {
+      .code = program->port_in, .source = kMember, .destination = kOutside, .wrapping = std::move(wrapping)};
+}
+
+TEST_F(Verdicts, APseudowiresFramePaysThoughItsLinkAddressBeginsLikeIp) {
+  EXPECT_THAT(send({wrapped_upload("8847 00010140 420000000004 020000000003 0800")}),
+              has({kPassed}, {{egress(kFirst), kLength}}));
+}
+
+TEST_F(Verdicts, AFrameThatHidesItsAddressesIsDropped) {
+  for (const char* const wrapping :
+       {"8847 00010140 450001000004 020000000003 0800",                                // Both readings fit.
+        "8847 00010140 220000000004 020000000003 8100 0001 8100 0002 8100 0003 0800",  // Three tags.
+        "8864 1100 0001 0200 003d c0000001 0021",                                      // Multilink PPP.
+        "8864 1100 0001 0200 00fd"})                                                   // Compressed.
+    EXPECT_THAT(send({wrapped_upload(wrapping)}), has({kDropped})) << wrapping;
+  EXPECT_THAT(send({wrapped_upload("8864 1100 0001 0200 c021")}), has({kPassed})) << "PPP's own control";
+}
+
+TEST_F(Verdicts, AnUploadThatIsBilledIsNotDroppedForASurchargeButALaterOneIs) {
+  ExitState& exit = wrapped_at(shared_.exits, devices[1]);
+  shared_.gives_receipts.set(true);
+  const std::uint64_t receipt = send({{program->port_in, kMember, kOutside}}).time;
+  Published<std::uint8_t>& flags = program->first_pages.lanes().terms[egress(kFirst)].flags;
+  flags.set(LaneTerms::kBlocked);  // It can pay no more.
+  ++program->first_pages.lanes().states[egress(kFirst)].recalls;
+  exit.surcharge.set(ExitState::kWhole - 1);
+  exit.surcharge_bytes.set(100 * kLength);
+  const Hop leaving{program->side_out, kMember, kOutside, 1};
+  EXPECT_THAT(send({leaving}, receipt), has({kPassed}));
+  EXPECT_THAT(send({leaving}, receipt), has({kPassed}));
+  exit.surcharge.set(0);
+  flags.set(LaneTerms::kUncapped);
+  EXPECT_THAT(send({{program->port_in, kMember, kOutside}}), has({kDropped}));
+  wrapped_at(shared_.surcharged, egress(kFirst)).forfeit = 0;
+}
+
 TEST_F(Verdicts, TheStandInsPassOnlyTheMachinesOwnPackets) {
   EXPECT_THAT(send({{program->incoming_stand_in, kMember, kOutside}}), has({kDropped}));
-  EXPECT_THAT(send({{program->incoming_stand_in, kMember, kRouter}, {program->outgoing_stand_in, kMember, kOutside}}),
-              has({kPassed, kDropped}));
-  EXPECT_THAT(send({{.code = program->outgoing_stand_in, .source = kRouter, .destination = kMember, .is_forwarded = false}}),
+  EXPECT_THAT(
+      send({{program->incoming_stand_in, kMember, kRouter}, {program->outgoing_stand_in, kMember, kOutside}}),
+      has({kPassed, kDropped}));
+  EXPECT_THAT(send({{.code = program->outgoing_stand_in,
+                     .source = kRouter,
+                     .destination = kMember,
+                     .is_forwarded = false}}),
               has({kPassed}));
 }
 

@@ -52,7 +52,8 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
   prepare();
   active_.clear();
   for (CoreMemory& core : program_.cores) {
-    if (core.steps.load() != 0 || core.has_billed.get() || core.departures.get() != 0) active_.push_back(&core);
+    if (core.steps.load() != 0 || core.has_billed.get() || core.departures.get() != 0)
+      active_.push_back(&core);
   }
   for (CoreMemory* const core : active_)
     core->talks.take_all(std::bind_front(&KernelTalkers::take, &talkers_));

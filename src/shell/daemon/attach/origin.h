@@ -6,8 +6,8 @@
 #include "base/address.h"
 #include "base/group.h"
 
-// What an attached server remembers of a packet while that waits at the daemon. Both the kernel's programs and
-// the daemon compile this.
+// What an attached server remembers of a packet while that waits at the daemon. Both the kernel's programs
+// and the daemon compile this.
 namespace tidegate::attach {
 
 using FlowHash = std::uint16_t;

@@ -113,7 +113,8 @@ absl::Status load_code(Program& program) {
                                  sizeof own) != 0 ||
       !use(".bss", program.shared_map) || !use("cores", program.core_map) ||
       !use("cap_pages", program.page_map) || !use("own_addresses", program.own_address_map) ||
-      !use("routes", program.route_map) || !use("devices", program.device_map) || bpf_object__load(object.get()) != 0) {
+      !use("routes", program.route_map) || !use("devices", program.device_map) ||
+      bpf_object__load(object.get()) != 0) {
     return refusal("the kernel refuses the BPF program");
   }
   const auto take = [&](const char* name) {
@@ -180,6 +181,8 @@ absl::Status Program::describe(int device, DeviceFacts facts) const {
   Published<std::uint16_t>& possible = wrapped_at(shared->possible_traits, device);
   possible.update(possible.get() | facts.traits);
   if ((facts.traits & kEncrypts) != 0) shared->has_wireguard.update(true);
+  if ((facts.traits & kWraps) != 0 && shared->print_need.get() == PrintNeed::kNoTunnel)
+    shared->print_need.set(PrintNeed::kUnknown);
   if (bpf_map_update_elem(device_map.get(), &device, &facts, BPF_ANY) != 0)
     return errno_status("cannot tell the programs of a device");
   return absl::OkStatus();
@@ -195,8 +198,8 @@ std::uint64_t Program::traits_of(int device) const {
 }
 
 absl::Status Program::pin() const {
-  for (const Fd* const code : {&port_in, &port_out, &side_in, &side_out, &incoming_stand_in,
-                               &outgoing_stand_in, &early, &returning})
+  for (const Fd* const code :
+       {&port_in, &port_out, &side_in, &side_out, &incoming_stand_in, &outgoing_stand_in, &early, &returning})
     TIDEGATE_TRY(pin_program(*code));
   TIDEGATE_TRY(pin_map(shared_map));
   TIDEGATE_TRY(pin_map(core_map));

@@ -44,9 +44,9 @@ struct Program {
   // may call it.
   [[nodiscard]] absl::StatusOr<Pages> add_pages(std::uint32_t index) const;
 
-  Fd port_in;            // For what comes in at a port...
-  Fd port_out;           // ...and what goes out there.
-  Fd side_in;            // These two are for every other device.
+  Fd port_in;   // For what comes in at a port...
+  Fd port_out;  // ...and what goes out there.
+  Fd side_in;   // These two are for every other device.
   Fd side_out;
   Fd incoming_stand_in;  // These two pass only the machine's own packets.
   Fd outgoing_stand_in;

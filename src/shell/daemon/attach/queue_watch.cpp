@@ -22,7 +22,7 @@ constexpr Duration kGapForEachQdisc = 50us;
 
 constexpr Duration kDeviceGap = 1s;
 constexpr Duration kFilterGap = 100ms;  // For each device in use, but each look checks only one.
-constexpr Duration kTraceTime = 2s;    // After the last sign of delay or loss.
+constexpr Duration kTraceTime = 2s;     // After the last sign of delay or loss.
 constexpr Duration kTraceAfterChange = 100ms;
 constexpr Duration kTraceIfLateBy = 15ms;
 
@@ -66,7 +66,8 @@ void QueueWatch::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "queues");
   const absl::StatusOr<Fd> changes =
       netlink::subscribe(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_TC, "the devices");
-  if (changes.ok()) std::ignore = set_option(*changes, SOL_SOCKET, SO_ATTACH_BPF, program_.notice_filter.get());
+  if (changes.ok())
+    std::ignore = set_option(*changes, SOL_SOCKET, SO_ATTACH_BPF, program_.notice_filter.get());
   std::uint64_t last_notices = 0;
   Instant changed_at = kLongAgo;
   for (Instant devices_due = kLongAgo; !stop.stop_requested();) {
@@ -127,7 +128,8 @@ void QueueWatch::check_next_filters(Instant now, std::uint64_t notices) {
 }
 
 void QueueWatch::read_devices(Instant now) {
-  if (absl::StatusOr<std::vector<Device>> devices = list_devices(); devices.ok()) devices_ = *std::move(devices);
+  if (absl::StatusOr<std::vector<Device>> devices = list_devices(); devices.ok())
+    devices_ = *std::move(devices);
   has_ifb_ = std::ranges::count(devices_, "ifb", &Device::kind) > 0;
   check_drivers(now);
   place_exits();
@@ -341,8 +343,8 @@ void QueueWatch::publish(Instant now) {
     place.expects_loss = now < place.troubled_at + kTraceTime;
     state.is_traced.update(place.expects_loss || place.filters != Filters::kNone);
     is_troubled |= place.expects_loss;
-    may_lose_below |= place.is_below_port &&
-                      (place.expects_loss || place.filters == Filters::kSome || state.unread_device.get() != 0);
+    may_lose_below |= place.is_below_port && (place.expects_loss || place.filters == Filters::kSome ||
+                                              state.unread_device.get() != 0);
   }
   shared_.gives_receipts.update(is_troubled);
   shared_.traces_below.update(may_lose_below);

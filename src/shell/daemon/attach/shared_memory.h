@@ -98,7 +98,7 @@ struct alignas(64) Handover {
     bool is_offloaded : 1;    // It may arrive as several segments.
     bool markable : 1;
     bool wraps_tcp : 1;  // A tunnel has put a TCP segment inside it.
-    std::uint8_t age;     // How often the daemon has found it sent, but missing from the TAPs.
+    std::uint8_t age;    // How often the daemon has found it sent, but missing from the TAPs.
   };
 
   std::atomic<std::uint32_t> state;
@@ -128,24 +128,25 @@ struct ExitState {
   static constexpr std::uint32_t kWhole = 65'536;
   static constexpr Duration kWaitStep{1 << 24};
 
-  Published<std::uint16_t> surcharge;        // In parts of kWhole: see QueueSurcharge.
-  Published<bool> is_traced;                 // The programs find out for every packet whether it was taken.
-  Published<bool> is_used;                   // A packet that has paid has come since the daemon last looked...
-  Published<bool> bills;                     // ...and its bill rests on its leaving by this device...
-  Published<bool> bills_above;               // ...though a port above it makes that bill.
-  Published<bool> explains_drops;            // It has lately billed, so all packets with receipts are traced.
-  Published<bool> has_guests;  // A container has sent from the machine's link address, as an ipvlan's does.
+  Published<std::uint16_t> surcharge;  // In parts of kWhole: see QueueSurcharge.
+  Published<bool> is_traced;           // The programs find out for every packet whether it was taken.
+  Published<bool> is_used;             // A packet that has paid has come since the daemon last looked...
+  Published<bool> bills;               // ...and its bill rests on its leaving by this device...
+  Published<bool> bills_above;         // ...though a port above it makes that bill.
+  Published<bool> explains_drops;      // It has lately billed, so all packets with receipts are traced.
+  Published<bool> has_guests;    // A container has sent from the machine's link address, as an ipvlan's does.
+  Published<bool> needs_prints;  // Filters have erased the stamps of what comes out of this tunnel.
   Published<bool> has_queue;
-  Published<bool> is_timed;    // Its queue would take a stamp for a time.
-  Published<bool> may_divert;  // Other outgoing filters may send its packets to another device.
-  Published<bool> is_alone;    // It is known to have no other outgoing filters.
+  Published<bool> is_timed;                  // Its queue would take a stamp for a time.
+  Published<bool> may_divert;                // Other outgoing filters may send its packets to another device.
+  Published<bool> is_alone;                  // It is known to have no other outgoing filters.
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
   Published<std::uint32_t> unread_device;    // A TAP that drops all packets, as nobody reads it. 0 is none.
   Published<std::uint32_t> rerouted_at;      // See send_by_route().
   Published<bool> probes_by_print;
-  Published<bool> has_shown_print;                // Such a probe has been seen to leave.
+  Published<bool> has_shown_print;          // Such a probe has been seen to leave.
   std::atomic<std::uint32_t> longest_wait;  // For the WaitGauge, in kWaitSteps, rounded up.
 };
 
@@ -254,6 +255,18 @@ struct StampedAddress {
   Published<std::uint32_t> needed_until;  // A tick of the kernel's timer. 0 if the place is empty.
 };
 
+// These two are for bpf/inner_prints.h.
+struct alignas(8) InnerPrint {
+  std::uint32_t print = 0;
+  std::uint16_t short_stamp = 0;
+  std::uint16_t tick = 0;
+
+  bool operator==(const InnerPrint&) const = default;
+};
+
+// Prints are dear, so none are kept while all packets out of the machine's tunnels have had their stamps.
+enum class PrintNeed : std::uint8_t { kNoTunnel, kUnknown, kNoneErased, kSomeMissing };
+
 struct SharedMemory {
   // Counts packets that go to the daemon, or that have come back.
   void add_away(CapState& cap, FlowHash flow, int packets) {
@@ -302,7 +315,8 @@ struct SharedMemory {
   Published<bool> traces_below;      // Some device below a port may lose packets: see bpf/departure.h.
   Published<bool> has_wireguard;     // Ever.
   Published<bool> is_retired;        // The programs have been replaced, but on devices that have moved away.
-  bool has_uplinks;                  // The ports face outside. Otherwise they face the members.
+  Published<PrintNeed> print_need;
+  bool has_uplinks;  // The ports face outside. Otherwise they face the members.
   std::uint32_t tap_threads;
   std::uint64_t stamp_key;
   OwnFilter own_filter;
@@ -338,6 +352,7 @@ struct SharedMemory {
   std::array<Release, kMostTapThreads * kReleases> releases;
 
   std::array<StampedAddress, kStampedAddresses> stamped_addresses;
+  std::array<Published<InnerPrint>, 65'536> inner_prints;
 
   UsageNotes usage;
 };
@@ -440,9 +455,9 @@ struct CoreMemory {
     std::uint32_t segments;
   };
 
-  std::atomic<std::uint64_t> steps;        // Odd while the core decides a packet.
-  std::uint32_t page_item;                 // Which of the items are its CapPages.
-  Published<bool> is_lost;                 // The look-up in hand has given up.
+  std::atomic<std::uint64_t> steps;  // Odd while the core decides a packet.
+  std::uint32_t page_item;           // Which of the items are its CapPages.
+  Published<bool> is_lost;           // The look-up in hand has given up.
   Trace trace;
   Published<bool> has_billed;           // Ever.
   Published<std::uint64_t> departures;  // Packets that it has put into a device's queue.

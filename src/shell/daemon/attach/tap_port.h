@@ -29,7 +29,7 @@ class TapPort {
     bool marks_congestion = false;
     Charge charge;
     bool is_billed_here = false;  // The kernel has no counter for its cap.
-    Release* release = nullptr;  // Null unless it has been written.
+    Release* release = nullptr;   // Null unless it has been written.
   };
 
   // What has become of the first copy of a flooded packet.

@@ -57,9 +57,7 @@ class Taps {
   void settle_debt(const TakenPacket& packet, bool has_paid);
 
   // Call it for each packet, once it has passed its hook or been dropped. Later ones may then overtake it.
-  void finish(const TakenPacket& packet) {
-    shared_->add_away(pages_->state(packet.cap), packet.flow, -1);
-  }
+  void finish(const TakenPacket& packet) { shared_->add_away(pages_->state(packet.cap), packet.flow, -1); }
 
   // Gives up on the packets that the kernel has lost on their way here, and returns how many. Call it several
   // times a second, when read() has emptied the TAPs.

@@ -11,11 +11,11 @@ enum Trait : std::uint16_t {
   kWraps = 1U << 2U,    // It is a plain IP tunnel.
   kReturns = 1U << 3U,  // It hands packets back to the hook that redirected them, as an IFB device does.
   kOpaque = 1U << 4U,   // It sends by other devices, which cannot tell its packets from the machine's own.
-  kEncrypts = 1U << 5U,       // It is WireGuard's, which erases the stamps of the packets that it unwraps.
-  kBridged = 1U << 6U,        // A bridge may give it one of several copies of a packet.
-  kOnlyOwnFrames = 1U << 7U,  // It is a port, and nothing there takes a frame for another link address.
-  kBelowFirewall = 1U << 8U,  // The firewall sees what comes in here before a bridge that is a port does.
-  kAskedFor = 1U << 9U,       // Some outgoing filter matches the packets that have come in at it.
+  kEncrypts = 1U << 5U,        // It is WireGuard's, which erases the stamps of the packets that it unwraps.
+  kBridged = 1U << 6U,         // A bridge may give it one of several copies of a packet.
+  kOnlyOwnFrames = 1U << 7U,   // It is a port, and nothing there takes a frame for another link address.
+  kBelowFirewall = 1U << 8U,   // The firewall sees what comes in here before a bridge that is a port does.
+  kAskedFor = 1U << 9U,        // Some outgoing filter matches the packets that have come in at it.
   kMayHideMember = 1U << 10U,  // It is no port, but a member may be behind it: see `stray_device`.
   kUnwraps = 1U << 11U,  // It leads to a namespace that has the device of a tunnel which ends in this one.
 };

@@ -149,7 +149,8 @@ Fate trace(Packet& packet, CoreMemory& core, bool goes_below) {
 }
 
 void tell_port_above(CoreMemory& core, bool is_taken) {
-  if (core.trace.goes_below.get()) (is_taken ? core.trace.is_taken_below : core.trace.is_lost_below).set(true);
+  if (core.trace.goes_below.get())
+    (is_taken ? core.trace.is_taken_below : core.trace.is_lost_below).set(true);
 }
 
 // Whether its packets may meet the outgoing hook of another device, and can carry a stamp there.
@@ -159,8 +160,8 @@ bool passes_stamps(const Packet& packet) {
          (has_trait(packet.ifindex, kInner) || (exit.may_divert.get() && !is_watch_behind()));
 }
 
-// Below a tunnel or an IFB device, only a receipt shows that a packet is forwarded, and whether it has crossed
-// its port. So such a device gives one even to a packet that has paid nothing.
+// Below a tunnel or an IFB device, only a receipt shows that a packet is forwarded, and whether it has
+// crossed its port. So such a device gives one even to a packet that has paid nothing.
 bool must_vouch(const Packet& packet) {
   return has_trait(packet.ifindex, kWraps) ||
          (wrapped_at(shared().exits, packet.ifindex).may_divert.get() && has_trait(packet.ifindex, kInner));
@@ -175,7 +176,8 @@ extern "C" [[gnu::noinline]] int stamp_forwarded(__sk_buff* packet, FrameWords* 
   const bool may_be_exempt = shared().bulletin.exempt_slots.get() != 0 && frame.paid.empty() &&
                              has_trait(packet->ifindex, kWraps) && !is_own(frame.header.source);
   const GroupId source = may_be_exempt ? slot_of(frame.header.source) : kNoGroup;
-  if (!is_member(source) || (kTermsOf(cap_id(source, Direction::kEgress)).flags.get() & LaneTerms::kExempt) == 0)
+  if (!is_member(source) ||
+      (kTermsOf(cap_id(source, Direction::kEgress)).flags.get() & LaneTerms::kExempt) == 0)
     return stamp_receipt(packet, words);
   return Stamp::of_address(Stamp::kFromMember, frame, Direction::kEgress).put_on(*packet) ? kGoOn : kDrop;
 }
@@ -194,7 +196,8 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
   if (cap != 0 || is_billed_above) exit.bills.update(true);
   if (is_billed_above) exit.bills_above.update(true);
 
-  // Each copy is a call deeper, of which Linux allows few. So a device that only passes packets on makes none.
+  // Each copy is a call deeper, of which Linux allows few. So a device that only passes packets on makes
+  // none.
   const bool only_passes = sends_down != 0 && !exit.has_queue.get();
   const bool may_lose = exit.is_traced.get() || is_watch_behind() || core->departures.get() % kTraceGap == 0;
   const bool is_probed = exit.probed_device.get() == packet->ifindex;

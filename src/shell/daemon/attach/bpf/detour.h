@@ -142,8 +142,7 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
 [[nodiscard]] inline int send_by_route(Release& release) {
   Published<std::uint32_t>& first_missing = wrapped_at(shared().exits, release.origin.device).rerouted_at;
   const std::uint32_t now = tick();
-  if (const std::uint32_t at = first_missing.get();
-      at == 0 || now - at >= kTicksOfSeconds) {
+  if (const std::uint32_t at = first_missing.get(); at == 0 || now - at >= kTicksOfSeconds) {
     first_missing.set(now);
   } else if (now - at >= kLateTicks) {
     release.state.store(Release::kDropped);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/attach/bpf/departure.h"
+#include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/neighbours.h"
 
 // What the programs do with a packet that comes in.
@@ -32,13 +33,22 @@ extern "C" {
     }
     // The firewall may keep fragments for long, and then let them all go at once.
     return (packet->pkt_type == kForOtherHost || frame.protocol == kFragment) &&
-           has_trait(packet->ifindex, kOnlyOwnFrames) && !wrapped_at(shared().exits, packet->ifindex).has_guests.get();
+           has_trait(packet->ifindex, kOnlyOwnFrames) &&
+           !wrapped_at(shared().exits, packet->ifindex).has_guests.get();
   }
   // Nothing would tell whose a packet out of WireGuard is, so a member pays for all of those here.
-  if (shared().has_uplinks || static_cast<WireGuard>(read_wireguard(packet, words)) != WireGuard::kData) return 1;
+  if (shared().has_uplinks || static_cast<WireGuard>(read_wireguard(packet, words)) != WireGuard::kData)
+    return 1;
   if (!has_daemon_gone()) return slot_of(frame.header.source) == kNoGroup;
   shared().unpaid_wireguard_at.update(tick() | 1U);
   return 1;
+}
+
+[[gnu::noinline]] int pass_unpaid(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr || stamp_unpaid(packet, words, static_cast<unsigned>(incoming_end())) != kGoOn)
+    return kDrop;
+  if (const auto& frame = reinterpret_cast<Frame&>(*words); may_be_tunnel(frame)) keep_prints(*packet, frame);
+  return kGoOn;
 }
 
 // For a packet that comes in unpaid a second time. A wait here would cost it its tracked connection, or make
@@ -60,10 +70,13 @@ extern "C" {
   if (read(*packet, frame) != Content::kIp) return kGoOn;
   if (has_trait(packet->ifindex, kMayHideMember))
     look_for_stray(packet, words_of(frame), static_cast<unsigned>(Direction::kEgress));
+  if (has_trait(packet->ifindex, kWraps) && !restore_short_stamp(*packet, frame))
+    return Stamp::of_lost_address().put_on(*packet) ? kGoOn : kDrop;
   if (ShortStamp::is_on(*packet)) return keep_unpaid(packet, words_of(frame), /*takes_inner=*/0);
   const bool is_routed_by_port =
       has_trait(packet->ifindex, kBelowFirewall) && has_own_link_address(*packet, LinkEnd::kReceiver);
-  const std::uint32_t wireguard_at = has_trait(packet->ifindex, kEncrypts) ? shared().unpaid_wireguard_at.get() : 0;
+  const std::uint32_t wireguard_at =
+      has_trait(packet->ifindex, kEncrypts) ? shared().unpaid_wireguard_at.get() : 0;
   if (is_routed_by_port || (wireguard_at != 0 && ticks_since(wireguard_at - 1) < kTicksOfSeconds))
     return stamp_unpaid(packet, words_of(frame), static_cast<unsigned>(incoming_end()));
   if (!shared().has_uplinks || slot_of(frame.header.source) == kNoGroup) return kGoOn;
@@ -82,7 +95,8 @@ int pass_unless_malformed(CoreMemory& core, Content content) {
 // Most packets are for none of the machine's addresses, and find the daemon running.
 bool is_plainly_forwarded(const Packet& packet, const Frame& frame) {
   const Address& to = frame.header.destination;
-  return !is_multicast(to) && !shared().own_filter.may_hold(to) && packet.pkt_type != kForOtherHost && frame.protocol != kFragment;
+  return !is_multicast(to) && !shared().own_filter.may_hold(to) && packet.pkt_type != kForOtherHost &&
+         frame.protocol != kFragment;
 }
 
 // A packet that a surcharge or a probe may be waiting for must say whose it is.
@@ -104,19 +118,21 @@ int come_in_at_port(Packet& packet) {
     payment.action = take_back(&packet, words_of(frame));
   } else {
     // What is for a guest would meet no outgoing hook.
-    if (is_unpaid(packet) && packet.pkt_type == kForHost && !wrapped_at(shared().exits, packet.ifindex).has_guests.get())
+    if (is_unpaid(packet) && packet.pkt_type == kForHost &&
+        !wrapped_at(shared().exits, packet.ifindex).has_guests.get())
       return keep_unpaid(&packet, words_of(frame), /*takes_inner=*/1);
     remove_stamps(packet);
     if (stays_on_link(frame.header.destination) ||
         ((!is_plainly_forwarded(packet, frame) || has_daemon_gone()) &&
          may_stay_here(&packet, words_of(frame)) != 0))
-      return stamp_unpaid(&packet, words_of(frame), static_cast<unsigned>(end));
+      return pass_unpaid(&packet, words_of(frame));
     if (is_free(packet, frame, end)) return kGoOn;
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
   const bool is_guarded = needs_receipt();
-  if (shared().has_closed_bills.get() || (is_guarded && forfeits(payment.cap, frame.header.length) != 0)) return kDrop;
+  if (shared().has_closed_bills.get() || (is_guarded && forfeits(payment.cap, frame.header.length) != 0))
+    return kDrop;
   bill(*core, payment.cap, frame.header.length);
   if (payment.cap != kUnpagedCap) frame.paid.at(end) = payment.cap;
   return is_guarded ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
@@ -132,7 +148,7 @@ int come_in_at_side(Packet& packet) {
     remove_stamps(packet);
   }
   const bool may_need_stamp = shared().has_uplinks || ShortStamp::is_on(packet) ||
-                              has_trait(packet.ifindex, kBelowFirewall | kEncrypts | kMayHideMember);
+                              has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember);
   if (!may_need_stamp || shared().is_retired.get()) return kGoOn;
   return has_stray_tag(packet) && remove_stray_tag(&packet) == 0 ? kDrop : stamp_at_side(&packet);
 }
@@ -145,7 +161,7 @@ int stop_incoming(Packet& packet) {
   const Content content = read(packet, frame);
   if (content != Content::kIp) return content == Content::kOther ? kGoOn : kDrop;
   if (is_released(packet) || !is_own(frame.header.destination)) return kDrop;
-  return stamp_unpaid(&packet, words_of(frame), static_cast<unsigned>(incoming_end()));
+  return pass_unpaid(&packet, words_of(frame));
 }
 
 }  // namespace

@@ -23,8 +23,8 @@ Step pass_on(Packet& packet) {
   return Step::kPass;
 }
 
-// Whether a filter has sent it from this hook through an IFB device. The devices below this one also find that
-// as its incoming device, and a container that forwards by its macvlan has its own numbers for devices.
+// Whether a filter has sent it from this hook through an IFB device. The devices below this one also find
+// that as its incoming device, and a container that forwards by its macvlan has its own numbers for devices.
 bool has_returned(const Packet& packet, Frame& frame, bool is_port) {
   if (!has_trait(packet.ingress_ifindex, kReturns)) return false;
   if (const Stamp stamp = Stamp::on(packet); is_port && stamp.exists()) {
@@ -54,7 +54,8 @@ Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
 
 // At an uplink, a member's address pays whoever sends from it, and a tunnel's packet only by its stamp.
 bool is_own_packet(Packet& packet, Frame& frame) {
-  // The machine's own packets can come in again, as at the other end of a veth. Routing would take their socket.
+  // The machine's own packets can come in again, as at the other end of a veth. Routing would take their
+  // socket.
   if (packet.ingress_ifindex != 0 &&
       (packet.sk == nullptr || !is_own(frame.header.source) || !has_trait(packet.ingress_ifindex, kInner)))
     return false;
@@ -78,18 +79,19 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
       remove_stamps(packet);
       return Step::kPass;
     }
-    const bool may_reach_machine =
-        has_trait(packet.ifindex, kReturns) ||
-        (!is_port && is_own(frame.header.destination) && has_trait(packet.ifindex, kInner) &&
-         !has_trait(packet.ifindex, kWraps));
+    const bool may_reach_machine = has_trait(packet.ifindex, kReturns) ||
+                                   (!is_port && is_own(frame.header.destination) &&
+                                    has_trait(packet.ifindex, kInner) && !has_trait(packet.ifindex, kWraps));
     return may_reach_machine ? pass_on(packet) : take_unpaid(packet, frame);
   }
-  if (stamp.is(Stamp::kFromMember)) return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
+  if (stamp.is(Stamp::kFromMember))
+    return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
   if (stamp.is(Stamp::kOwn) && frame.is_wrapped && (packet.sk == nullptr || is_own_packet(packet, frame)))
     return pass_on(packet);
   Stamp::remove_from(packet);
   // Release 0.5.0 gives the machine's own packets a note too.
-  if (!stamp.is(Stamp::kReceipt)) return packet.sk != nullptr && is_own_packet(packet, frame) ? Step::kPass : Step::kDrop;
+  if (!stamp.is(Stamp::kReceipt))
+    return packet.sk != nullptr && is_own_packet(packet, frame) ? Step::kPass : Step::kDrop;
   if (stamp.is_sealed()) stamp.read_receipt(frame);
   return Step::kDepart;
 }
@@ -105,7 +107,8 @@ Step pass_own(Packet& packet) {
 }  // namespace
 
 // For any packet but the usual one, which is IP, has no stamp and has come in at some device. Returns a Step.
-extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* words, int is_ip, int is_port) {
+extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* words, int is_ip,
+                                                int is_port) {
   const auto judge = [&](Packet& packet, Frame& frame) {
     if (has_returned(packet, frame, is_port != 0)) {
       if (!has_trait(packet.ifindex, kInner) && Stamp::on(packet).exists()) Stamp::remove_from(packet);
@@ -117,7 +120,8 @@ extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* 
       return has_trait(packet.ifindex, kWraps) ? Step::kDepart : Step::kPass;
     }
     frame.is_wrapped = packet.ingress_ifindex == 0 && is_own(frame.header.source);
-    if (Stamp::on(packet).exists() || ShortStamp::is_on(packet)) return judge_stamped(packet, frame, is_port != 0);
+    if (Stamp::on(packet).exists() || ShortStamp::is_on(packet))
+      return judge_stamped(packet, frame, is_port != 0);
     if (is_own_packet(packet, frame)) return pass_own(packet);
     return Step::kDepart;
   };
@@ -144,7 +148,8 @@ namespace {
 template <bool kIsPort>
 [[gnu::always_inline]] int go_out(Packet& packet) {
   const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
-  if (!kIsPort && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember)) return kGoOn;
+  if (!kIsPort && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember))
+    return kGoOn;
   if (!kIsPort && shared().is_retired.get()) return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
@@ -160,7 +165,7 @@ template <bool kIsPort>
     cap = release_of(packet).payer;
     // With br_netfilter, a bridge itself passes on a frame that NAT turns back, past its own hooks.
     owes_port = (kIsPort || has_trait(packet.ifindex, kBelowFirewall)) && content == Content::kIp &&
- release_of(packet).origin.toll.direction != end;
+                release_of(packet).origin.toll.direction != end;
     if (take_back_outgoing(&packet, words_of(frame)) != kGoOn) return kDrop;
   } else if (!owes_port || has_stamp || packet.ingress_ifindex == 0 ||
              has_trait(packet.ingress_ifindex, kReturns) ||
@@ -177,8 +182,10 @@ template <bool kIsPort>
       const Payment payment = pay_once(packet, *core, frame, opposite(end));
       if (payment.action != kGoOn) return payment.action;
       cap = payment.cap;
+      if (cap != 0 && needs_receipt() && forfeits(cap, frame.header.length) != 0) return kDrop;
     }
-    if (!kIsPort && content == Content::kIp && frame.link_bytes == 0 && has_trait(packet.ifindex, kMayHideMember))
+    if (!kIsPort && content == Content::kIp && frame.link_bytes == 0 &&
+        has_trait(packet.ifindex, kMayHideMember))
       look_for_stray(&packet, words_of(frame), static_cast<unsigned>(Direction::kIngress));
     // It has crossed a tunnel that is a port too.
     if (frame.is_wrapped && frame.is_billed_above && frame.paid.at(end) != 0) owes_port = false;

@@ -61,7 +61,8 @@ extern "C" [[gnu::noinline]] int read_wireguard(__sk_buff* packet, FrameWords* w
   const unsigned skipped = is_fragment && frame.header.source.family == Family::kIpv6 ? 8 : 0;
   const std::uint32_t headers = frame.ip_header_bytes + skipped + octets::kUdpHeaderBytes;
   std::uint32_t type = 0;
-  if (frame.protocol == octets::kUdp || is_fragment) std::ignore = load(*packet, frame.ip_offset + headers, type);
+  if (frame.protocol == octets::kUdp || is_fragment)
+    std::ignore = load(*packet, frame.ip_offset + headers, type);
   type = le32toh(type);
   if (type == 0 || type > kData) return static_cast<int>(WireGuard::kNone);
   const bool has_data = type == kData && (is_fragment || frame.header.length > headers + kEmptyBytes);
@@ -88,13 +89,16 @@ extern "C" [[gnu::noinline]] int is_sent_by_machine(__sk_buff* packet, FrameWord
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
   const bool has_own_source = is_own(frame.header.source);
-  const auto may_be_new = [&] { return may_have_new_address(packet, static_cast<unsigned>(LinkEnd::kSender)) != 0; };
+  const auto may_be_new = [&] {
+    return may_have_new_address(packet, static_cast<unsigned>(LinkEnd::kSender)) != 0;
+  };
   const bpf_sock* const socket = packet->sk;
   if (socket == nullptr) {
     if (frame.is_in_pppoe) return 0;
     if (!has_own_source) return !may_be_tunnel(frame) && may_be_new();
     // The copies that a bridge makes have no socket either.
-    return !may_be_tunnel(frame) || is_multicast(frame.header.destination) || is_own(frame.header.destination) ||
+    return !may_be_tunnel(frame) || is_multicast(frame.header.destination) ||
+           is_own(frame.header.destination) ||
            static_cast<WireGuard>(read_wireguard(packet, words)) == WireGuard::kControl;
   }
   // A switch in user space sends other hosts' frames by a packet socket.

@@ -127,7 +127,8 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
 int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
     // When the destination drops a packet, its source has been billed already.
-    if (const GroupId peer = toll.direction == Direction::kEgress ? slot_of(frame.header.destination) : kNoGroup;
+    if (const GroupId peer =
+            toll.direction == Direction::kEgress ? slot_of(frame.header.destination) : kNoGroup;
         is_member(peer))
       count_other_end(core, cap_id(peer, Direction::kIngress), outcome.cap, frame.header.length);
     core.dropped_packets.add(1);

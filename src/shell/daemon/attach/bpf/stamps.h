@@ -50,7 +50,8 @@ class Stamp {
     // It has crossed a port for nothing, as it seemed to be for the machine. If it is forwarded after all, it
     // pays at its first outgoing hook. The stamp has the address that would have paid at the port.
     kUnpaid = 1,
-    // It is a member's, and has yet to cross a port. The stamp has its source, which NAT or a tunnel may hide.
+    // It is a member's, and has yet to cross a port. The stamp has its source, which NAT or a tunnel may
+    // hide.
     kFromMember,
     // It is forwarded, and the stamp has the caps that it has paid, for the surcharge of any queue ahead.
     kReceipt,
@@ -62,6 +63,9 @@ class Stamp {
   [[nodiscard]] static Stamp on(const Packet& packet) { return Stamp(delivery_time(packet)); }
 
   [[nodiscard]] static Stamp of_own() { return {kOwn, 0}; }
+
+  // Every outgoing hook drops a packet with this.
+  [[nodiscard]] static Stamp of_lost_address() { return {kUnpaid, kIsKept}; }
 
   // Any process can give its own packets a delivery time, so this has 30 random bits.
   [[nodiscard]] static Stamp of_release(std::uint32_t index) {
@@ -79,14 +83,17 @@ class Stamp {
   [[nodiscard]] static Stamp of_receipt(const Frame& frame) {
     const std::uint64_t slots =
         std::uint64_t{group_of(frame.paid.source)} << kSlotBits | group_of(frame.paid.destination);
-    return {kReceipt, slots | (frame.is_billed_above ? kIsBilledAbove : 0) | (frame.wraps_tcp ? kWrapsTcp : 0)};
+    return {kReceipt,
+            slots | (frame.is_billed_above ? kIsBilledAbove : 0) | (frame.wraps_tcp ? kWrapsTcp : 0)};
   }
 
   [[nodiscard]] std::uint64_t bits() const { return bits_; }
 
   // Release 0.5.0 has the byte 0x74 on top, and its programs may be running beside these for a moment.
   [[nodiscard]] bool exists() const { return bits_ >> (kMagicAt + 1) == kMagic >> 1U; }
-  [[nodiscard]] bool is(Kind kind) const { return bits_ >> kKindAt == (kMagic << (kMagicAt - kKindAt) | kind); }
+  [[nodiscard]] bool is(Kind kind) const {
+    return bits_ >> kKindAt == (kMagic << (kMagicAt - kKindAt) | kind);
+  }
 
   // Whether these programs have made it, and not an earlier daemon's or the packet's sender.
   [[nodiscard]] bool is_sealed() const { return bits_ == sealed(bits_); }
@@ -98,7 +105,8 @@ class Stamp {
 
   // Returns false if later addresses have taken its place, unless `address` is that one already.
   [[nodiscard]] bool read_address(Address& address) const {
-    if ((bits_ & kIsKept) != 0) return has_address(address) || (take_address(bits_, address) && has_address(address));
+    if ((bits_ & kIsKept) != 0)
+      return has_address(address) || (take_address(bits_, address) && has_address(address));
     address = {Family::kIpv4, {}, 0, static_cast<std::uint32_t>(bits_)};
     return true;
   }
@@ -155,9 +163,9 @@ class Stamp {
   std::uint64_t bits_;
 };
 
-// Linux removes the stamp of a packet for the machine itself, which may yet come out of a tunnel. So an unpaid
-// packet also has the place of its address in `tc_index`. A tc filter that accepts the packet erases that, so
-// the priority has a spare copy, which lasts until routing.
+// Linux removes the stamp of a packet for the machine itself, which may yet come out of a tunnel. So an
+// unpaid packet also has the place of its address in `tc_index`. A tc filter that accepts the packet erases
+// that, so the priority has a spare copy, which lasts until routing.
 class ShortStamp {
  public:
   static void put_on(Packet& packet, Frame& frame, Direction end) {
@@ -200,12 +208,13 @@ extern "C" {
   if (words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
   ShortStamp::put_on(*packet, frame, static_cast<Direction>(end));
-  return Stamp::of_address(Stamp::kUnpaid, frame, static_cast<Direction>(end)).put_on(*packet) ? kGoOn : kDrop;
+  return Stamp::of_address(Stamp::kUnpaid, frame, static_cast<Direction>(end)).put_on(*packet) ? kGoOn
+                                                                                               : kDrop;
 }
 
 [[gnu::noinline]] int stamp_receipt(__sk_buff* packet, FrameWords* words) {
   return words != nullptr && Stamp::of_receipt(reinterpret_cast<Frame&>(*words)).put_on(*packet) ? kGoOn
-                                                                                                  : kDrop;
+                                                                                                 : kDrop;
 }
 }
 

@@ -34,8 +34,8 @@ inline constexpr unsigned kTunnelOptions = 0x5800;
                           : read_tunnel_key(packet, 6, origin.tunnel_key) ? 6
                                                                           : 0;
   origin.needs_route =
-      origin.tunnel_version != 0 &&
-      ((be16toh(key_in(origin).tunnel_flags) & kTunnelOptions) != 0 || wrapped_at(shared().exits, packet.ifindex).has_queue.get());
+      origin.tunnel_version != 0 && ((be16toh(key_in(origin).tunnel_flags) & kTunnelOptions) != 0 ||
+                                     wrapped_at(shared().exits, packet.ifindex).has_queue.get());
   return !origin.needs_route || has_own_link_address(packet, LinkEnd::kSender);
 }
 
