@@ -40,7 +40,7 @@ class Judge(RouterTest):
         scene = self.scene
         self.router.start_server()
         if scene.peer_is_member:
-            self.router.tidegate(f"group set shop --cap {CAP}bps --members {scene.peer[1]}")
+            self.router.tidegate(f"group set shop --cap 10Gbps --members {scene.peer[1]}")
         members = " ".join(scene.members or [scene.member[1]])
         self.router.shell(scene.commands or f"tidegate group set acme --cap {cap} --members {members} --wait")
         self.gaps_at_start = self.gap_seconds()
@@ -187,7 +187,10 @@ class Judge(RouterTest):
             time.sleep(0.2)
         self.assertEqual(billed(), arrived(), "the bytes up and down that were billed, and that arrived")
         if self.scene.peer_is_member:
-            self.assertEqual(billed("shop")[::-1], arrived())
+            sent, received = billed("shop")
+            self.assertEqual(received, arrived()[0])
+            # Its packets have crossed their port before the member's cap drops them.
+            self.assertTrue(arrived()[1] <= sent <= LENGTH * self.talk.down.sent + 3 * LARGE)
         eventually(lambda: self.scene.has_gap or self.gap_seconds() <= self.gaps_at_start, 20)
 
     def expect_a_crash_to_close_it(self):

@@ -20,7 +20,7 @@ from wiring import SECOND, bridge_over, filter_all, nft, on, on_router, spare_po
 MANUAL = pathlib.Path(__file__).parents[2] / "docs/attaching.md"
 UPLINK = "198.51.100.1"  # The router's address there.
 PUBLIC = "203.0.113.9"
-LOCAL_PEER = "100.64.0.9"  # In no group, and on the member's subnet.
+PROVIDER = "100.64.0.9"  # The gateway of a hypervisor and of its guests.
 GUEST = "100.64.0.7"
 ROOMY_MTU = 1700  # For a link that carries whole packets inside others.
 
@@ -38,7 +38,7 @@ class Scene:
     member: tuple = ("customer", MEMBERS[0])  # A host and an address.
     peer: tuple = ("internet", OUTSIDE[0])
     members: list = dataclasses.field(default_factory=list)  # The group's, if not the member's own address.
-    peer_is_member: bool = False  # Of a second group, with the same cap.
+    peer_is_member: bool = False  # Of a second group, whose cap has room.
     aim: str = ""  # Where the member sends to, if the router translates that.
     overheads: tuple = (0, 0)  # Bytes that each packet is charged for a tunnel, up and down.
     wires: list = dataclasses.field(default_factory=lambda: ["lan0", "wan0"])  # Their queues will stall.
@@ -323,9 +323,15 @@ def hypervisor(scene):
               "ip link set lan0 name tap100i0 up",
               "ip link add vmbr0 up address 02:00:00:00:00:07 type bridge",
               "ip link set wan0 master vmbr0", "ip link set tap100i0 master vmbr0",
-              f"ip address add {GATEWAYS[0]}/24 dev vmbr0")
-    on("internet", "ip address flush dev eth0", f"ip address add {LOCAL_PEER}/24 dev eth0")
-    scene.peer, scene.wires = ("internet", LOCAL_PEER), ["tap100i0", "wan0"]
+              f"ip address add {GATEWAYS[0]}/24 dev vmbr0", f"ip route add default via {PROVIDER}")
+    on("internet", "ip route delete default", f"ip address add {PROVIDER}/24 dev eth0")
+    run(f"ip route replace default via {PROVIDER}", "customer")
+    scene.wires = ["tap100i0", "wan0"]
+
+
+def managed_elsewhere(_):
+    """The hypervisor's own default route leaves by another card."""
+    on_router("ip route replace default via 10.0.0.1")
 
 
 def guests_firewall(_):
@@ -339,7 +345,8 @@ def guests_firewall(_):
 def add_guest(scene, host, port, address):
     scene.add_host(host)
     on_router(f"ip link add {port} up master vmbr0 type veth peer name eth0 netns {host}")
-    on(host, "ip link set eth0 up", f"ip address add {address}/24 dev eth0")
+    on(host, "ip link set eth0 up", f"ip address add {address}/24 dev eth0",
+       f"ip route add default via {PROVIDER}")
     return host, address
 
 
@@ -430,7 +437,8 @@ def open_vswitch(scene, datapath):
     on_router("ip link delete vmbr0",
               f"ovs-vsctl --db=unix:{folder}/db.sock init -- add-br vmbr0 -- set bridge vmbr0 "
               f"datapath_type={datapath} -- add-port vmbr0 wan0 -- add-port vmbr0 tap100i0",
-              "ip link set vmbr0 up", f"ip address add {GATEWAYS[0]}/24 dev vmbr0")
+              "ip link set vmbr0 up", f"ip address add {GATEWAYS[0]}/24 dev vmbr0",
+              f"ip route add default via {PROVIDER}")
 
 
 def ovs_in_userspace(scene):

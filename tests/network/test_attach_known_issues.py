@@ -12,12 +12,12 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
-from flows import CAP, STRICT, Flow, WrappedFlow, answers, fullest_second
+from flows import CAP, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
 from test_attach_xdp import XdpTest
-from wiring import lay_bridge, on_router
+from wiring import on_router
 
 GONE = "the known issue has gone"
 BEYOND = "192.0.2.2"  # On the far side of IPsec.
@@ -25,16 +25,6 @@ NO_OPERATIONS = bytes([1, 1, 1, 0])  # IPv4 options.
 
 
 class KnownIssues(RouterTest):
-    def test_known_issue_polices_a_pseudowire_that_begins_like_ip_and_what_ppp_splits(self):
-        self.lay("blocked")
-        lay_bridge()
-        with (WrappedFlow(MEMBERS[0], 0x8847, "00010140 420000000004 020000000003 0800") as mpls,
-              WrappedFlow(MEMBERS[0], 0x8864, "1100 0001 0580 003d c0000001 0021") as multilink,
-              WrappedFlow(MEMBERS[0], 0x8848, "00010140") as plain):
-            eventually(lambda: min(mpls.sent, multilink.sent, plain.sent) > 100)
-        self.assertTrue(mpls.times and multilink.times, GONE)
-        self.assertEqual(plain.times, [])
-
     def test_known_issue_packets_that_have_waited_pass_three_nested_tunnels(self):
         """They wait at their exit because of NAT. Only kernels that limit the nesting of tunnels show it."""
         self.lay(cap=None)

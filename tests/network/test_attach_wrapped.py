@@ -52,6 +52,15 @@ class Wrapped(RouterTest):
                 eventually(lambda: flow.sent > 100)
             self.assertEqual(bool(flow.times), protocol == "c021", "only PPP's own frames pass")
 
+    def test_blocks_a_pseudowire_that_begins_like_ip_and_what_ppp_splits(self):
+        self.lay("blocked")
+        lay_bridge()
+        with (WrappedFlow(MEMBERS[0], 0x8847, "00010140 420000000004 020000000003 0800") as mpls,
+              WrappedFlow(MEMBERS[0], 0x8864, "1100 0001 0580 003d c0000001 0021") as multilink,
+              WrappedFlow(MEMBERS[0], 0x8848, "00010140") as plain):
+            eventually(lambda: min(mpls.sent, multilink.sent, plain.sent) > 100)
+        self.assertEqual(mpls.times + multilink.times + plain.times, [])
+
     def test_leaves_mpls_and_pppoe_frames_unchanged(self):
         self.lay("10Gbps")
         lay_bridge()
