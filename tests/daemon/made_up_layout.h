@@ -10,9 +10,9 @@
 
 namespace tidegate::attach {
 
-// Each line is a device's name, its kind, and then any of "on LOWER", "in MASTER", "peer OTHER", "far",
-// "bare" and the words for the Layout's sets. A card has the kind "card". The first device has the index 1,
-// and each has its index for a link address.
+// Each line is a device's name, its kind, and then any of "on LOWER", "in MASTER", "peer OTHER", "id VLAN",
+// "far", "bare", "filtering" and the words for the Layout's sets. A card has the kind "card". The first
+// device has the index 1, and each has its index for a link address.
 inline Layout made_up_layout(const std::vector<std::string>& lines) {
   const auto index_of = [&](const std::string& name) {
     const auto line =
@@ -31,6 +31,8 @@ inline Layout made_up_layout(const std::vector<std::string>& lines) {
     for (std::string word, other; words >> word;) {
       sets[word].insert(device.index);
       device.leads_elsewhere |= word == "far";
+      device.filters_vlans |= word == "filtering";
+      if (word == "id") words >> device.vlan;
       if (word == "bare") device.type = ARPHRD_NONE;
       if (word == "on" && words >> other) device.lower = index_of(other);
       if (word == "in" && words >> other) device.master = index_of(other);
@@ -44,6 +46,7 @@ inline Layout made_up_layout(const std::vector<std::string>& lines) {
   layout.default_ways = sets["default"];
   layout.with_guests = sets["guests"];
   layout.in_flowtables = sets["flowtable"];
+  layout.timed = sets["timed"];
   layout.offloaded = sets["offloaded"];
   return layout;
 }

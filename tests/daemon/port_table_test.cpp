@@ -95,12 +95,22 @@ TEST(PortTable, RefusesACardUnderMacsecAndClosesOnlyTheMacsecDevice) {
               EndsWith("of sec: name that instead [sec]"));
 }
 
-TEST(PortTable, RefusesAFlowtableOnlyIfItLiesBelowAPortOrInACard) {
+TEST(PortTable, TakesAFlowtableAtAPortOrBelowABridgeOrOneVlan) {
   EXPECT_EQ(flaws_of({"lan0 card attach flowtable", "wan0 card flowtable"}), "");
-  EXPECT_THAT(flaws_of({"lan0 card flowtable", "a vlan on lan0", "b vlan on a attach"}),
-              HasSubstr("name lan0 instead"));
-  EXPECT_THAT(flaws_of({"lan0 card in br0 flowtable", "br0 bridge attach addressed"}),
-              HasSubstr("name lan0 instead"));
+  EXPECT_EQ(flaws_of({"lan0 card flowtable", "v vlan id 7 on lan0 in br0", "br0 bridge attach addressed"}),
+            "");
+}
+
+TEST(PortTable, RefusesAFlowtableThatTheProgramsCannotFollow) {
+  const auto names_the_card = HasSubstr("name lan0 instead");
+  EXPECT_THAT(flaws_of({"lan0 card flowtable", "a vlan id 5 on lan0", "b vlan id 7 on a attach"}),
+              names_the_card);
+  EXPECT_THAT(
+      flaws_of({"lan0 card in br0 flowtable", "br0 bridge filtering", "v vlan id 7 on br0 attach addressed"}),
+      names_the_card);
+  EXPECT_THAT(flaws_of({"lan0 card flowtable", "v vlan id 7 on lan0 attach timed"}), names_the_card);
+  EXPECT_THAT(flaws_of({"lan0 card flowtable", "v vlan id 7 on lan0 uplink"}), names_the_card);
+  EXPECT_THAT(flaws_of({"lan0 card flowtable", "ppp0 ppp bare attach"}), HasSubstr("name the card below"));
   EXPECT_THAT(flaws_of({"lan0 card attach flowtable offloaded"}), HasSubstr("flags offload"));
 }
 

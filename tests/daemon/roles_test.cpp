@@ -12,8 +12,8 @@ using testing::ElementsAre, testing::IsEmpty;
 std::vector<std::string> those_with(Trait trait, const std::vector<std::string>& lines) {
   const Layout layout = made_up_layout(lines);
   std::vector<std::string> names;
-  for (const auto& [index, facts] : describe_devices(layout)) {
-    if ((facts.traits & trait) != 0) names.push_back(layout[index].name);
+  for (const auto& [place, facts] : describe_devices(layout)) {
+    if (place.vlan == 0 && (facts.traits & trait) != 0) names.push_back(layout[place.device].name);
   }
   return names;
 }
@@ -39,10 +39,23 @@ TEST(Roles, WatchesNoGuestBehindAnUplinkOrUnderAnAttachedBridge) {
 }
 
 TEST(Roles, ABridgesPortHasTheLinkAddressByWhichTheMachineSpeaksThere) {
-  EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge"}))[1].link_address, 2);
-  EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge", "m macvlan on br0 attach"}))[1]
+  EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge"}))[{1}].link_address, 2);
+  EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge", "m macvlan on br0 attach"}))[{1}]
                 .link_address,
             3);
+}
+
+TEST(Roles, OnlyAPortsOwnFramesAreWatchedBelowItAndOnlyBesideAFlowtable) {
+  std::vector<std::string> lines = {"a card in br0", "b card", "b.7 vlan id 7 on b in br0",
+                                    "br0 bridge attach", "a.9 vlan id 9 on a"};
+  EXPECT_THAT(those_with(kUnderPort, lines), IsEmpty());
+  lines.emplace_back("wan0 card flowtable");
+  EXPECT_THAT(those_with(kUnderPort, lines), ElementsAre("a", "b", "b.7"));
+  const std::map<Place, DeviceFacts> facts = describe_devices(made_up_layout(lines));
+  EXPECT_EQ(facts.at({1, Place::kAnyVlan}),
+            (DeviceFacts{.link_address = 4, .traits = kUnderPort | kBridged}));
+  EXPECT_EQ(facts.at({1, 9}), DeviceFacts());
+  EXPECT_TRUE(facts.contains({2, 7}) && !facts.contains({2, Place::kAnyVlan}));
 }
 
 }  // namespace

@@ -35,6 +35,11 @@ class GuestFlow(Flow):
         run(f"ip link set {self.name} master br0 up", "router")
         return self
 
+    def __exit__(self, *_):
+        self.running = False
+        time.sleep(0.5)  # For the packets that wait.
+        super().__exit__()
+
     def send(self, payload):
         datagram = struct.pack("!HHHH", 9, self.target[1], 8 + len(payload), 0) + payload
         frame = bytes.fromhex(FAR_LINK_ADDRESS.replace(":", "") + "020000000007" + "0800")

@@ -174,18 +174,20 @@ DeviceSet Attachment::find_ways_round(Faults& faults) {
 }
 
 absl::Status Attachment::publish_facts() {
-  const std::map<int, DeviceFacts> facts = describe_devices(layout_);
+  const std::map<Place, DeviceFacts> facts = describe_devices(layout_);
   std::erase_if(published_, [&](const auto& known) {
     if (!facts.contains(known.first)) program_.forget(known.first);
     return !facts.contains(known.first);
   });
-  for (const auto& [index, present] : facts) {
-    const auto known = published_.find(index);
+  for (const auto& [place, present] : facts) {
+    const auto known = published_.find(place);
     if (known != published_.end() && known->second == present) continue;
-    TIDEGATE_TRY(program_.describe(index, present));
-    if (known != published_.end() && (known->second.traits & ~present.traits & kOnlyOwnFrames) != 0)
+    TIDEGATE_TRY(program_.describe(place, present));
+    // Packets have passed for nothing since the change that this follows.
+    const std::uint64_t before = known == published_.end() ? present.traits : known->second.traits;
+    if ((before & ~present.traits & kOnlyOwnFrames) != 0 || (~before & present.traits & kUnderPort) != 0)
       ++program_.shared->billing_doubts;
-    published_[index] = present;
+    published_[place] = present;
   }
   return absl::OkStatus();
 }

@@ -82,7 +82,7 @@ class Attachment {
 
   Layout layout_{{}};
   Barrier wanted_{list_};
-  std::map<int, DeviceFacts> published_;
+  std::map<Place, DeviceFacts> published_;
   std::map<int, Duty> placed_;
   DeviceSet former_ports_;
   std::map<int, Instant> strays_;     // The devices that are no ports, and when a member last used them.

@@ -44,6 +44,12 @@ const Device& Layout::operator[](int index) const {
 
 DeviceSet Layout::stack_of(int index) const { return reach({index}, lowers_); }
 
+DeviceSet Layout::lowers_of(int index) const {
+  DeviceSet lowers;
+  for (auto [step, end] = lowers_.equal_range(index); step != end; ++step) lowers.insert(step->second);
+  return lowers;
+}
+
 DeviceSet Layout::stack_of(const DeviceSet& indexes) const { return reach(indexes, lowers_); }
 
 DeviceSet Layout::all_on(const DeviceSet& indexes) const { return reach(indexes, uppers_); }

@@ -24,7 +24,10 @@ class Layout {
   // or a bridge does, and so on. A tunnel lies on nothing.
   [[nodiscard]] DeviceSet stack_of(int index) const;
 
-  // The same for each of several.
+  // Only the next step down.
+  [[nodiscard]] DeviceSet lowers_of(int index) const;
+
+  // As the first, for each of several.
   [[nodiscard]] DeviceSet stack_of(const DeviceSet& indexes) const;
 
   // The devices that lie on one of those, and those themselves.
@@ -39,6 +42,7 @@ class Layout {
   DeviceSet addressed;      // They have an address beyond their link's own.
   DeviceSet default_ways;   // A default route leaves by them.
   DeviceSet with_guests;    // Ports that take frames for a macvtap, or for a container's macvlan.
+  DeviceSet timed;          // Their queues send by delivery time, so no stamp passes them.
   DeviceSet in_flowtables;  // Of nftables.
   DeviceSet offloaded;      // They are in a flowtable that hands its flows to the card.
   DeviceSet asked_for;      // Some outgoing filter matches the packets that have come in at them.

@@ -54,23 +54,6 @@ std::string incoming_device_of(std::string_view filter) {
   return std::string(text_of(find_attribute(find_attribute(filter, TCA_OPTIONS), option->second)));
 }
 
-absl::StatusOr<DeviceSet> list_asked_for() {
-  std::vector<tcmsg> parents;
-  TIDEGATE_TRY(netlink::list(RTM_GETQDISC, tcmsg{}, [&](const tcmsg& qdisc, std::string_view) {
-    const std::uint32_t parent =
-        qdisc.tcm_parent == TC_H_CLSACT ? TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS) : qdisc.tcm_handle;
-    if (parent != 0) parents.push_back({.tcm_ifindex = qdisc.tcm_ifindex, .tcm_parent = parent});
-  }));
-  DeviceSet devices;
-  for (const tcmsg& parent : parents) {
-    TIDEGATE_TRY(netlink::list(RTM_GETTFILTER, parent, [&](const tcmsg&, std::string_view filter) {
-      if (const std::string name = incoming_device_of(filter); !name.empty())
-        devices.insert(static_cast<int>(if_nametoindex(name.c_str())));
-    }));
-  }
-  return devices;
-}
-
 // The unicast link addresses that a device takes besides its own. A macvlan adds one to its lower device
 // while it is up, and shows by nothing else if it is in another namespace.
 absl::StatusOr<std::set<std::uint64_t>> added_addresses_of(int device) {
@@ -159,6 +142,29 @@ absl::Status LayoutWatch::read_routes() {
   return absl::OkStatus();
 }
 
+absl::Status LayoutWatch::read_queues_and_filters() {
+  are_filters_stale_ |= netlink::discard_notices(filter_changes_);
+  if (!are_filters_stale_) return absl::OkStatus();
+  std::vector<tcmsg> parents;
+  timed_.clear();
+  TIDEGATE_TRY(netlink::list(RTM_GETQDISC, tcmsg{}, [&](const tcmsg& qdisc, std::string_view attributes) {
+    const std::string_view kind = text_of(find_attribute(attributes, TCA_KIND));
+    if (kind == "fq" || kind == "etf" || kind == "taprio") timed_.insert(qdisc.tcm_ifindex);
+    const std::uint32_t parent =
+        qdisc.tcm_parent == TC_H_CLSACT ? TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_EGRESS) : qdisc.tcm_handle;
+    if (parent != 0) parents.push_back({.tcm_ifindex = qdisc.tcm_ifindex, .tcm_parent = parent});
+  }));
+  asked_for_.clear();
+  for (const tcmsg& parent : parents) {
+    TIDEGATE_TRY(netlink::list(RTM_GETTFILTER, parent, [&](const tcmsg&, std::string_view filter) {
+      if (const std::string name = incoming_device_of(filter); !name.empty())
+        asked_for_.insert(static_cast<int>(if_nametoindex(name.c_str())));
+    }));
+  }
+  are_filters_stale_ = false;
+  return absl::OkStatus();
+}
+
 // Open flows keep their way past a port after their device has left the flowtable.
 absl::Status LayoutWatch::read_flowtables(Layout& layout) {
   bool has_any = false;
@@ -180,11 +186,7 @@ absl::Status LayoutWatch::read_flowtables(Layout& layout) {
 
 absl::StatusOr<Layout> LayoutWatch::read(const std::vector<DeviceAddress>& addresses) {
   TIDEGATE_TRY(read_routes());
-  are_filters_stale_ |= netlink::discard_notices(filter_changes_);
-  if (are_filters_stale_) {
-    TIDEGATE_ASSIGN(asked_for_, list_asked_for());
-    are_filters_stale_ = false;
-  }
+  TIDEGATE_TRY(read_queues_and_filters());
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   Layout layout(devices);
   // The kernel also finds a device by an alternative name.
@@ -204,6 +206,7 @@ absl::StatusOr<Layout> LayoutWatch::read(const std::vector<DeviceAddress>& addre
   }
   layout.default_ways = default_ways_;
   layout.asked_for = asked_for_;
+  layout.timed = timed_;
   layout.bridges_call_firewall =
       std::ranges::any_of(std::array{"iptables", "ip6tables"}, [](const char* kind) {
         return std::ifstream(std::string("/proc/sys/net/bridge/bridge-nf-call-") + kind).get() == '1';

@@ -28,6 +28,7 @@ class LayoutWatch {
 
  private:
   [[nodiscard]] absl::Status read_routes();
+  [[nodiscard]] absl::Status read_queues_and_filters();
   [[nodiscard]] absl::Status read_flowtables(Layout& layout);
 
   PortList list_;
@@ -35,6 +36,7 @@ class LayoutWatch {
   DeviceSet default_ways_;
   DeviceSet in_flowtables_;
   DeviceSet asked_for_;
+  DeviceSet timed_;
   bool are_routes_stale_ = true;
   bool are_filters_stale_ = true;
   Instant routes_due_ = kLongAgo;

@@ -35,10 +35,12 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   if (!device.leads_elsewhere)
     (device.is({"netkit", "veth"}) ? device.peer : device.lower) =
         value_of<int>(find_attribute(attributes, IFLA_LINK));
+  const std::string_view settings = find_attribute(info, IFLA_INFO_DATA);
+  if (device.kind == "vlan") device.vlan = value_of<std::uint16_t>(find_attribute(settings, IFLA_VLAN_ID));
   if (device.kind == "bridge") {
+    device.filters_vlans = value_of<std::uint8_t>(find_attribute(settings, IFLA_BR_VLAN_FILTERING)) != 0;
     for (const std::uint16_t family : {IFLA_BR_NF_CALL_IPTABLES, IFLA_BR_NF_CALL_IP6TABLES})
-      device.calls_firewall |=
-          value_of<std::uint8_t>(find_attribute(find_attribute(info, IFLA_INFO_DATA), family)) != 0;
+      device.calls_firewall |= value_of<std::uint8_t>(find_attribute(settings, family)) != 0;
   }
   if (has_ethernet_headers(device))
     device.link_address = value_of<std::uint64_t>(find_attribute(attributes, IFLA_ADDRESS));

@@ -19,11 +19,12 @@ struct Device {
 
   std::string name;
   int index = 0;
-  unsigned type = 0;  // One of the ARPHRD_ numbers.
-  std::string kind;   // Of a virtual device, such as "vlan" or "bond".
-  int lower = 0;      // The device of this namespace that it sends through, if there is just one.
-  int master = 0;     // The bond or the bridge that it is a part of.
-  int peer = 0;       // The other end of a veth, if that is in this namespace.
+  unsigned type = 0;       // One of the ARPHRD_ numbers.
+  std::string kind;        // Of a virtual device, such as "vlan" or "bond".
+  int lower = 0;           // The device of this namespace that it sends through, if there is just one.
+  int master = 0;          // The bond or the bridge that it is a part of.
+  int peer = 0;            // The other end of a veth, if that is in this namespace.
+  std::uint32_t vlan = 0;  // Of a VLAN device.
   int mtu = 0;
   std::uint32_t drops = 0;  // Of outgoing packets, by its driver, ever.
   std::uint32_t sent = 0;
@@ -32,6 +33,7 @@ struct Device {
   bool has_link = false;
   bool has_xdp = false;
   bool calls_firewall = false;     // As a bridge, by its own setting.
+  bool filters_vlans = false;      // As a bridge.
   bool leads_elsewhere = false;    // What it sends goes on in another namespace.
   std::uint64_t link_address = 0;  // Its six bytes, and two of zero.
 };

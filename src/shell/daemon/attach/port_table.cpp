@@ -5,6 +5,8 @@
 #include <array>
 #include <optional>
 
+#include "daemon/attach/roles.h"
+
 namespace tidegate::attach {
 namespace {
 
@@ -91,12 +93,14 @@ std::optional<Flaw> macsec_rule(const Layout& layout, const Device& port) {
   return std::nullopt;
 }
 
-// A flowtable takes a packet at the lowest device, and may send it straight to the lowest.
 std::optional<Flaw> flowtable_rule(const Layout& layout, const Device& port) {
   if (const int card = first_in_both(layout.stack_of(port.index), layout.offloaded); card != 0)
     return Flaw{fmt::format("a flowtable has {} forward by itself: take `flags offload` out of it",
                             layout[card].name)};
-  const int lower = first_in_both(all_below(layout, port), layout.in_flowtables);
+  if (layout.in_flowtables.empty()) return std::nullopt;
+  if (port.is({"ip6tnl", "ipip", "ppp"}))
+    return Flaw{"a flowtable may take packets past it: name the card below, or delete the flowtable"};
+  const int lower = first_in_both(undersides_of(layout, port.index).unknown, layout.in_flowtables);
   if (lower == 0) return std::nullopt;
   return Flaw{
       fmt::format("a flowtable takes packets past it at {0}: name {0} instead, or delete the flowtable",

@@ -154,7 +154,7 @@ absl::StatusOr<Program> Program::load(bool has_uplinks) {
   TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(TrieKey),
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
   TIDEGATE_ASSIGN(program.device_map,
-                  make_map(BPF_MAP_TYPE_HASH, "tidegate_facts", 4, sizeof(DeviceFacts), kMostDevices));
+                  make_map(BPF_MAP_TYPE_HASH, "tidegate_facts", sizeof(Place), sizeof(DeviceFacts), kMostDevices));
   TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));
@@ -177,23 +177,24 @@ absl::StatusOr<Program> Program::load(bool has_uplinks) {
   return program;
 }
 
-absl::Status Program::describe(int device, DeviceFacts facts) const {
-  Published<std::uint16_t>& possible = wrapped_at(shared->possible_traits, device);
+absl::Status Program::describe(Place place, DeviceFacts facts) const {
+  Published<std::uint16_t>& possible = wrapped_at(shared->possible_traits, place.device);
   possible.update(possible.get() | facts.traits);
   if ((facts.traits & kEncrypts) != 0) shared->has_wireguard.update(true);
   if ((facts.traits & kWraps) != 0 && shared->print_need.get() == PrintNeed::kNoTunnel)
     shared->print_need.set(PrintNeed::kUnknown);
-  if (bpf_map_update_elem(device_map.get(), &device, &facts, BPF_ANY) != 0)
+  if (bpf_map_update_elem(device_map.get(), &place, &facts, BPF_ANY) != 0)
     return errno_status("cannot tell the programs of a device");
   return absl::OkStatus();
 }
 
-void Program::forget(int device) const { bpf_map_delete_elem(device_map.get(), &device); }
+void Program::forget(Place place) const { bpf_map_delete_elem(device_map.get(), &place); }
 
 std::uint64_t Program::traits_of(int device) const {
+  const Place place{device};
   DeviceFacts facts;
   if (wrapped_at(shared->possible_traits, device).get() != 0)
-    bpf_map_lookup_elem(device_map.get(), &device, &facts);
+    bpf_map_lookup_elem(device_map.get(), &place, &facts);
   return facts.traits;
 }
 

@@ -31,8 +31,8 @@ struct Program {
   [[nodiscard]] static absl::StatusOr<Program> load(bool has_uplinks);
 
   // Call it before a device gets the programs, and after any change. One thread may call these two.
-  [[nodiscard]] absl::Status describe(int device, DeviceFacts facts) const;
-  void forget(int device) const;
+  [[nodiscard]] absl::Status describe(Place place, DeviceFacts facts) const;
+  void forget(Place place) const;
 
   // As they were last described. Any thread may ask.
   [[nodiscard]] std::uint64_t traits_of(int device) const;

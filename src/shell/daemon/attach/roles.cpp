@@ -21,9 +21,48 @@ bool may_face_members(const Layout& layout, const Device& device, const DeviceSe
          (device.kind == "veth" && device.leads_elsewhere && on_ports.contains(device.master));
 }
 
+// A flowtable goes down through VLANs and bridges. `vlan` is the tag that the port's frames have at `upper`.
+void follow_down(const Layout& layout, const Device& upper, std::uint32_t vlan, DeviceFacts facts,
+                 Undersides& found) {
+  if (!upper.is({"bridge", "vlan"})) return;
+  const bool is_bridge = upper.kind == "bridge";
+  if (layout.are_uplinks || layout.timed.contains(upper.index) ||
+      (vlan != Place::kAnyVlan && (!is_bridge || upper.filters_vlans))) {
+    found.unknown.merge(layout.stack_of(layout.lowers_of(upper.index)));
+    return;
+  }
+  if (is_bridge) facts.traits |= kBridged;
+  if (upper.vlan != 0) vlan = upper.vlan;
+  for (const int lower : layout.lowers_of(upper.index)) {
+    found.known[{lower, vlan}] = facts;
+    follow_down(layout, layout[lower], vlan, facts, found);
+  }
+}
+
+void add_undersides(const Layout& layout, std::map<Place, DeviceFacts>& all) {
+  for (const int port : layout.ports) {
+    for (const auto& [place, facts] : undersides_of(layout, port).known) {
+      all[place] = facts;
+      all[{place.device}].traits |= kUnderPort;
+    }
+  }
+  // A VLAN device on a bridge's port takes its frames before the bridge does.
+  for (const auto& [index, device] : layout.devices()) {
+    if (device.vlan != 0 && all.contains({device.lower, Place::kAnyVlan}))
+      all.try_emplace({device.lower, device.vlan});
+  }
+}
+
 }  // namespace
 
-std::map<int, DeviceFacts> describe_devices(const Layout& layout) {
+Undersides undersides_of(const Layout& layout, int port) {
+  Undersides found;
+  follow_down(layout, layout[port], Place::kAnyVlan,
+              {.link_address = layout[port].link_address, .traits = kUnderPort}, found);
+  return found;
+}
+
+std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
   std::map<int, int> port_by_bridge;
   for (const int port : layout.ports) {
     if (layout[port].kind != "vlan") port_by_bridge[layout.bridge_of(port)] = port;
@@ -32,7 +71,7 @@ std::map<int, DeviceFacts> describe_devices(const Layout& layout) {
   const DeviceSet below_ports = layout.stack_of(layout.ports);
   const DeviceSet on_ports = layout.all_on(layout.ports);
 
-  std::map<int, DeviceFacts> all;
+  std::map<Place, DeviceFacts> all;
   for (const auto& [index, device] : layout.devices()) {
     const Device& master = layout[device.master];
     const auto port_above = port_by_bridge.find(master.index);
@@ -41,7 +80,7 @@ std::map<int, DeviceFacts> describe_devices(const Layout& layout) {
                             : master.kind == "bridge" ? master
                                                       : device;
     DeviceFacts& facts =
-        all[index] = {.link_address = speaker.link_address, .traits = traits_of_kind(device)};
+        all[{index}] = {.link_address = speaker.link_address, .traits = traits_of_kind(device)};
     const auto add = [&](Trait trait, bool applies) { facts.traits |= applies ? trait : 0; };
     add(kBare, !has_ethernet_headers(device));
     add(kBridged, master.is({"bridge", "openvswitch"}));
@@ -51,6 +90,7 @@ std::map<int, DeviceFacts> describe_devices(const Layout& layout) {
     add(kMayHideMember,
         !layout.are_uplinks && !below_ports.contains(index) && may_face_members(layout, device, on_ports));
   }
+  if (!layout.in_flowtables.empty()) add_undersides(layout, all);
   return all;
 }
 

@@ -8,6 +8,13 @@
 namespace tidegate::attach {
 
 // What the programs must know of each device.
-[[nodiscard]] std::map<int, DeviceFacts> describe_devices(const Layout& layout);
+[[nodiscard]] std::map<Place, DeviceFacts> describe_devices(const Layout& layout);
+
+// Where a flowtable may take a port's frames past it. See bpf/shortcuts.h.
+struct Undersides {
+  std::map<Place, DeviceFacts> known;
+  DeviceSet unknown;  // The programs cannot tell the port's frames at these devices, or that they have paid.
+};
+[[nodiscard]] Undersides undersides_of(const Layout& layout, int port);
 
 }  // namespace tidegate::attach

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 namespace tidegate::attach {
@@ -18,6 +19,18 @@ enum Trait : std::uint16_t {
   kAskedFor = 1U << 9U,        // Some outgoing filter matches the packets that have come in at it.
   kMayHideMember = 1U << 10U,  // It is no port, but a member may be behind it: see `stray_device`.
   kUnwraps = 1U << 11U,  // It leads to a namespace that has the device of a tunnel which ends in this one.
+  kUnderPort = 1U << 12U,      // A flowtable may take its frames past a port above: see bpf/shortcuts.h.
+};
+
+// What DeviceFacts are about: a device, or its frames of one VLAN, or all of its other frames. The last two
+// have kUnderPort if they are a port's, and then its link address, and kBridged if a bridge lies between.
+struct Place {
+  static constexpr std::uint32_t kAnyVlan = 4096;
+
+  int device = 0;
+  std::uint32_t vlan = 0;
+
+  auto operator<=>(const Place&) const = default;
 };
 
 struct DeviceFacts {

@@ -3,6 +3,7 @@
 #include "daemon/attach/bpf/departure.h"
 #include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/neighbours.h"
+#include "daemon/attach/bpf/shortcuts.h"
 
 // What the programs do with a packet that comes in.
 namespace tidegate::attach {
@@ -73,6 +74,7 @@ extern "C" {
   if (has_trait(packet->ifindex, kWraps) && !restore_short_stamp(*packet, frame))
     return Stamp::of_lost_address().put_on(*packet) ? kGoOn : kDrop;
   if (ShortStamp::is_on(*packet)) return keep_unpaid(packet, words_of(frame), /*takes_inner=*/0);
+  if (has_trait(packet->ifindex, kUnderPort)) return stamp_under_port(packet, words_of(frame));
   const bool is_routed_by_port =
       has_trait(packet->ifindex, kBelowFirewall) && has_own_link_address(*packet, LinkEnd::kReceiver);
   const std::uint32_t wireguard_at =
@@ -148,7 +150,7 @@ int come_in_at_side(Packet& packet) {
     remove_stamps(packet);
   }
   const bool may_need_stamp = shared().has_uplinks || ShortStamp::is_on(packet) ||
-                              has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember);
+                              has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember | kUnderPort);
   if (!may_need_stamp || shared().is_retired.get()) return kGoOn;
   return has_stray_tag(packet) && remove_stray_tag(&packet) == 0 ? kDrop : stamp_at_side(&packet);
 }

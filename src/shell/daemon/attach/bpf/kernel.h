@@ -53,7 +53,7 @@ Result call(Arguments... arguments) {
 }
 
 [[nodiscard]] inline DeviceFacts facts_of(std::uint32_t device) {
-  alignas(8) const std::array<std::uint32_t, 2> key{device};
+  alignas(8) const Place key{static_cast<int>(device)};
   const auto* const facts = call<BPF_FUNC_map_lookup_elem, const DeviceFacts*>(&devices, &key);
   return facts == nullptr ? DeviceFacts{} : *facts;
 }

@@ -147,8 +147,9 @@ namespace {
 
 template <bool kIsPort>
 [[gnu::always_inline]] int go_out(Packet& packet) {
+  const bool acts_as_port = kIsPort || (has_trait(packet.ifindex, kUnderPort) && is_routed_under_port(&packet) != 0);
   const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
-  if (!kIsPort && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember))
+  if (!acts_as_port && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember))
     return kGoOn;
   if (!kIsPort && shared().is_retired.get()) return kGoOn;
   CoreMemory* const core = this_core();
@@ -159,7 +160,7 @@ template <bool kIsPort>
   if (content == Content::kMalformed && (kIsPort || has_stamp)) return pass_unless_malformed(*core, content);
 
   const Direction end = opposite(incoming_end());
-  bool owes_port = kIsPort && content == Content::kIp;
+  bool owes_port = acts_as_port && content == Content::kIp;
   CapId cap = 0;  // That it has paid last at this hook.
   if (is_released(packet)) {
     cap = release_of(packet).payer;
@@ -190,7 +191,7 @@ template <bool kIsPort>
     // It has crossed a tunnel that is a port too.
     if (frame.is_wrapped && frame.is_billed_above && frame.paid.at(end) != 0) owes_port = false;
   }
-  if (owes_port) {
+  if (owes_port && (kIsPort || frame.paid.at(end) == 0)) {
     bill(*core, cap, frame.header.length);
     frame.is_billed_above = false;
     const Payment payment = pay_once(packet, *core, frame, end);
