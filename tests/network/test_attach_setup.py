@@ -102,7 +102,7 @@ class Setup(RouterTest):
         for device, cause in (("lan9", "lan9: No such device"), ("lo", "not an Ethernet device"),
                               ("wan0", "wan0: replace its `ingress` qdisc"),
                               ("", "wan0: replace its `ingress` qdisc")):
-            self.router.write_region(["lan0", *device.split()])
+            self.router.write_region([device] if device == "lan9" else ["lan0", *device.split()])
             self.assertIn(cause, self.router.run_to_end("server").stderr)
             self.assertTrue(answers("customer", OUTSIDE[0]))
         self.router.wrapper = ["setpriv", "--bounding-set", "-all"]

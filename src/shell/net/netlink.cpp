@@ -21,6 +21,10 @@ std::string attribute(std::uint16_t type, const std::string& value) {
   return bytes_of(rtattr{static_cast<std::uint16_t>(sizeof(rtattr) + value.size()), type}) + value;
 }
 
+std::string text_attribute(std::uint16_t type, std::string_view text) {
+  return attribute(type, std::string(text).append(4 - text.size() % 4, '\0'));
+}
+
 std::string_view find_attribute(std::string_view attributes, std::uint16_t type) {
   while (true) {
     const auto header = value_of<rtattr>(attributes);

@@ -37,6 +37,8 @@ template <typename T>
 // The value's size must be a multiple of four.
 [[nodiscard]] std::string attribute(std::uint16_t type, const std::string& value);
 
+[[nodiscard]] std::string text_attribute(std::uint16_t type, std::string_view text);
+
 // Empty if there is none.
 [[nodiscard]] std::string_view find_attribute(std::string_view attributes, std::uint16_t type);
 

@@ -218,12 +218,14 @@ absl::Status Attachment::keep_first(const Hook& hook, Duty duty) {
 
 // It tries all devices, and returns the first failure. A device that fails stays behind the barrier.
 absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults) {
-  std::map<int, Duty> duties;
+  std::vector<std::pair<int, Duty>> duties;
   for (const auto& [index, device] : layout_.devices()) {
-    const bool is_port = layout_.ports.contains(index);
-    if (takes_programs(device) && (is_port || !may_yet_be_moved(device)))
-      duties[index] = closed.contains(index) ? Duty::kClosed : is_port ? Duty::kPort : Duty::kSide;
+    if (!takes_programs(device) || (!layout_.ports.contains(index) && may_yet_be_moved(device))) continue;
+    const Duty duty = layout_.ports.contains(index) ? Duty::kPort : Duty::kSide;
+    duties.emplace_back(index, closed.contains(index) ? Duty::kClosed : duty);
   }
+  // The ports come first, as the other devices cannot read the stamps of an earlier daemon's.
+  std::ranges::stable_sort(duties, {}, &std::pair<int, Duty>::second);
   absl::Status result;
   is_whole_ = true;
   for (const Hook::Side side : Hook::kSides) {
@@ -241,25 +243,30 @@ absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults)
       return true;
     });
   }
-  placed_ = std::move(duties);
+  placed_ = {duties.begin(), duties.end()};
   return result;
 }
 
 void Attachment::open_barrier() {
-  wanted_ = {list_};
+  wanted_ = {{list_}};
   DeviceSet bare;
   for (const int port : layout_.ports) (placed_.contains(port) ? wanted_.policed : bare).insert(port);
   // A bridge has rules for each of its ports, but other devices hide those that they lie on.
   std::erase_if(bare, [this](int port) { return layout_[layout_[port].master].kind == "bridge"; });
+  bool has_bridge = false;
   const DeviceSet on_bare = layout_.all_on(bare);
   for (const auto& [index, device] : layout_.devices()) {
     if (on_bare.contains(index)) continue;
     if (placed_.contains(index)) wanted_.with_programs.insert(index);
     if (placed_.contains(index) || (!takes_programs(device) && !layout_.ports.contains(index)))
       wanted_.seen.insert(index);
-    wanted_.has_vrf |= device.kind == "vrf";
-    if (device.kind == "bridge" && wanted_.own_addresses.empty())
-      wanted_.own_addresses = own_addresses_.published();
+    wanted_.rules.has_vrf |= device.kind == "vrf";
+    has_bridge |= device.kind == "bridge";
+  }
+  // The rules pass all link-local addresses, of which each new device brings one.
+  const Prefix link_local = parse_prefix("fe80::/10").value();
+  for (const Prefix& own : own_addresses_.published()) {
+    if (has_bridge && !link_local.contains(own.base)) wanted_.rules.own_addresses.insert(own);
   }
 }
 
@@ -267,14 +274,14 @@ void Attachment::open_barrier() {
 absl::Status Attachment::attach_all(Faults& faults) {
   netlink::discard_notices(changes_);
   if (filter_changes_) netlink::discard_notices(filter_changes_);
-  const bool has_firewall_changed = netlink::discard_notices(firewall_changes_);
+  netlink::discard_notices(firewall_changes_);
   absl::Status status = read_layout();
   status.Update(publish_facts());
   status.Update(place_programs(find_ways_round(faults), faults));
   status.Update(xdp_.update());
   if (!has_begun_) status.Update(xdp_.detach_others());
   open_barrier();
-  status.Update(barrier_.keep(wanted_, has_firewall_changed));
+  status.Update(barrier_.keep(wanted_));
   const auto has_link = [this](int port) { return layout_[port].has_link; };
   const bool awaits_guests = !list_.are_uplinks && std::ranges::any_of(list_.entries, PortList::is_pattern);
   if (!awaits_guests && std::ranges::none_of(layout_.ports, has_link))
@@ -288,9 +295,9 @@ absl::Status Attachment::shut() {
   for (const auto& [index, device] : layout_.devices()) {
     if (device.kind != "bridge" &&
         (layout_.ports.contains(index) || is_plain_tunnel(device) || is_encrypted_tunnel(device)))
-      wanted_.shut.insert(index);
+      wanted_.rules.shut.insert(index);
   }
-  return barrier_.keep(wanted_, /*has_firewall_changed=*/true);
+  return barrier_.keep(wanted_);
 }
 
 bool Attachment::is_first_on(int device) const {

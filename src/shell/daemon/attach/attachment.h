@@ -81,7 +81,7 @@ class Attachment {
   FaultReport faults_;
 
   Layout layout_{{}};
-  Barrier wanted_{list_};
+  Barrier wanted_{{list_}};
   std::map<Place, DeviceFacts> published_;
   std::map<int, Duty> placed_;
   DeviceSet former_ports_;

@@ -3,17 +3,18 @@
 #include <fmt/ranges.h>
 #include <net/if.h>
 #include <spawn.h>
-#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_split.h"
 #include "base/status.h"
+#include "daemon/attach/nft_sets.h"
 #include "net/fd.h"
 #include "net/secrets.h"
 
@@ -35,11 +36,26 @@ std::string chain(std::string_view name, std::string_view hook, std::string_view
 // nft tries each number as a device's name first, and no name is this long.
 std::string number_of(int device) { return fmt::format(R"("{:0{}}")", device, IFNAMSIZ); }
 
-// No set may be empty, and no device has the index 0.
 std::string list_of(const DeviceSet& devices) {
   std::vector<std::string> numbers;
   std::ranges::transform(devices, std::back_inserter(numbers), number_of);
-  return devices.empty() ? number_of(0) : fmt::format("{{ {} }}", fmt::join(numbers, ","));
+  return fmt::format("{{ {} }}", fmt::join(numbers, ","));
+}
+
+std::map<std::string, DeviceSet> sets_of(const Barrier& barrier) {
+  return {{"policed", barrier.policed}, {"with_programs", barrier.with_programs}, {"seen", barrier.seen}};
+}
+
+// The kernel has a quicker look-up for a set of a fixed size.
+std::size_t room_for(const Barrier& barrier) { return std::bit_ceil(2 * barrier.seen.size() + 128); }
+
+std::string declare_sets(const Barrier& barrier) {
+  std::string text;
+  for (const auto& [name, devices] : sets_of(barrier)) {
+    text += fmt::format("set {} {{ type iface_index; size {}; {} }};\n", name, room_for(barrier),
+                        devices.empty() ? "" : "elements = " + list_of(devices));
+  }
+  return text;
 }
 
 // Rules that end with `rest`, for the devices whose names are on the list. `side` is "iif", "oif" or "meta
@@ -56,29 +72,26 @@ std::string by_name(const PortList& ports, std::string_view side, std::string_vi
 }
 
 // Packets that cross a port meet only the first two rules.
-std::string forwarding_rules(const Barrier& barrier, std::string_view stamp) {
+std::string forwarding_rules(const PortList& ports, std::string_view stamp) {
   return fmt::format(
-      "iif {0} oif {1} accept; oif {0} iif {2} accept; iif {0} drop; {3}{4}"
-      "iif != {2} drop; oif != {2} drop comment \"{5}{6}\";",
-      list_of(barrier.policed), list_of(barrier.with_programs), list_of(barrier.seen),
-      by_name(barrier.ports, "iif", "drop"), by_name(barrier.ports, "oif", "drop"), stamp,
-      barrier.ports.are_uplinks ? kForUplinks : "");
+      "iif @policed oif @with_programs accept; oif @policed iif @seen accept; iif @policed drop; {}{}"
+      "iif != @seen drop; oif != @seen drop comment \"{}{}\";",
+      by_name(ports, "iif", "drop"), by_name(ports, "oif", "drop"), stamp, ports.are_uplinks ? kForUplinks : "");
 }
 
 // To the firewall, a packet from a VRF's device comes in by the VRF. Only `sdif` is the device, and 0 for
 // others.
-std::string vrf_rules(const Barrier& barrier) {
-  if (!barrier.has_vrf) return {};
-  DeviceSet open = barrier.seen;
-  for (const int device : barrier.shut) open.erase(device);
-  open.insert(0);
-  return fmt::format("meta sdif != {} drop; ", list_of(open)) +
-         by_name(barrier.ports, "meta sdif", fmt::format("meta sdif != {} drop", list_of(barrier.policed)));
+std::string routing_rules(const Barrier::Rules& rules) {
+  std::string text = rules.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(rules.shut));
+  if (!rules.has_vrf) return text;
+  if (!rules.shut.empty()) text += fmt::format("meta sdif {} drop; ", list_of(rules.shut));
+  return text + fmt::format("meta sdif != {} meta sdif != @seen drop; ", number_of(0)) +
+         by_name(rules.ports, "meta sdif", "meta sdif != @policed drop");
 }
 
 // A bridge's new port passes only the machine's own IP to and from the bridge. The rules for routing would
 // see only the bridge.
-std::string port_chains(const Barrier& barrier) {
+std::string port_chains(const Barrier::Rules& barrier) {
   if (barrier.own_addresses.empty()) return {};
   std::string ipv4 = "0.0.0.0, 224.0.0.0/24, 255.255.255.255";
   std::string ipv6 = "::, fe80::/10, ff02::/16";
@@ -89,8 +102,7 @@ std::string port_chains(const Barrier& barrier) {
         "chain own_{0} {{ meta protocol ip ip {1} != @own4 drop; meta protocol ip6 ip6 {1} != @own6 drop; "
         "}};\n",
         hook, end);
-    const std::string rules = fmt::format("{0} {1} accept; {0} != {2} goto own_{3}; ", side,
-                                          list_of(barrier.policed), list_of(barrier.seen), hook);
+    const std::string rules = fmt::format("{0} @policed accept; {0} != @seen goto own_{1}; ", side, hook);
     return only_own + chain(fmt::format("ports_{}", hook), hook,
                             rules + by_name(barrier.ports, side, fmt::format("goto own_{}", hook)));
   };
@@ -122,8 +134,9 @@ absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::
     posix_spawn_file_actions_adddup2(&actions, output.get(), stream);
   std::string name = "nft";
   std::string option = "--file=-";
+  std::string terse = "--terse";  // Lists no elements of named sets.
   std::string check = "--check";
-  const std::array<char*, 4> arguments{name.data(), option.data(), run == Run::kDry ? check.data() : nullptr};
+  const std::array<char*, 5> arguments{name.data(), terse.data(), option.data(), run == Run::kDry ? check.data() : nullptr};
   pid_t child = 0;
   const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -140,12 +153,10 @@ absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::
 // `first` are the commands that come before the tables.
 absl::Status write(std::string_view first, const Barrier& barrier, std::string_view stamp,
                    Run run = Run::kReal) {
-  const std::string rules = forwarding_rules(barrier, stamp);
-  const std::string shut =
-      barrier.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(barrier.shut));
-  return run_nft(fmt::format("{}table inet tidegate {{ {} }}\ntable bridge tidegate {{ {}{} }}\n", first,
-                             chain("barrier", "forward", shut + vrf_rules(barrier) + rules),
-                             chain("barrier", "forward", rules), port_chains(barrier)),
+  const std::string rules = forwarding_rules(barrier.rules.ports, stamp);
+  return run_nft(fmt::format("{0}table inet tidegate {{ {1}{2} }}\ntable bridge tidegate {{ {1}{3}{4} }}\n", first,
+                             declare_sets(barrier), chain("barrier", "forward", routing_rules(barrier.rules) + rules),
+                             chain("barrier", "forward", rules), port_chains(barrier.rules)),
                  run)
       .status();
 }
@@ -160,14 +171,14 @@ std::string list_tables_with(std::string_view text) {
 
 }  // namespace
 
-absl::Status check_barrier(const PortList& ports) { return write(kRemoval, {ports}, "closed", Run::kDry); }
+absl::Status check_barrier(const PortList& ports) { return write(kRemoval, {{ports}}, "closed", Run::kDry); }
 
 // Creating fails if a running daemon has been quicker, and so never takes the place of its barrier.
 absl::Status ensure_barrier(const PortList& ports) {
   const absl::Status created =
-      write("create table inet tidegate; create table bridge tidegate\n", {ports}, "closed");
+      write("create table inet tidegate; create table bridge tidegate\n", {{ports}}, "closed");
   if (created.ok() || !list_tables_with(" drop").empty()) return absl::OkStatus();
-  return write(kRemoval, {ports}, "closed");
+  return write(kRemoval, {{ports}}, "closed");
 }
 
 EarlierBarrier read_barrier() {
@@ -186,15 +197,29 @@ bool has_barrier_tables() { return absl::StrContains(run_nft("list tables").valu
 
 absl::Status remove_barrier() { return run_nft(kRemoval).status(); }
 
-// The stamp shows that nobody has come between the writing and the listing. Whoever has causes a notice.
-absl::Status BarrierKeeper::keep(const Barrier& wanted, bool has_firewall_changed) {
-  if (in_force_ == wanted && (!has_firewall_changed || list_tables_with("") == listing_))
-    return absl::OkStatus();
-  in_force_.reset();
-  const std::string stamp = fmt::format("stamp {:016x}", random_seed());
-  TIDEGATE_TRY(write(kRemoval, wanted, stamp));
-  listing_ = list_tables_with(stamp);
-  if (!listing_.empty()) in_force_ = wanted;
+// The sets come first, as a new device waits for those, and listing the rules is slow.
+bool BarrierKeeper::try_to_update(const Barrier& wanted, std::uint32_t generation) {
+  if (!in_force_ || in_force_->rules != wanted.rules || wanted.seen.size() > room_ ||
+      !fill_nft_sets(sets_of(wanted), generation).ok())
+    return false;
+  return generation == generation_ || list_tables_with("") == listing_;
+}
+
+// The stamp shows that nobody has come between the writing and the listing. Any change by others shows in the
+// generation, and causes a notice.
+absl::Status BarrierKeeper::keep(const Barrier& wanted) {
+  TIDEGATE_ASSIGN(const std::uint32_t generation, read_nft_generation());
+  if (in_force_ == wanted && generation == generation_) return absl::OkStatus();
+  if (!try_to_update(wanted, generation)) {
+    in_force_.reset();
+    const std::string stamp = fmt::format("stamp {:016x}", random_seed());
+    TIDEGATE_TRY(write(kRemoval, wanted, stamp));
+    room_ = room_for(wanted);
+    listing_ = list_tables_with(stamp);
+    if (listing_.empty()) return absl::OkStatus();
+  }
+  in_force_ = wanted;
+  generation_ = generation + 1;
   return absl::OkStatus();
 }
 

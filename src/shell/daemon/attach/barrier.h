@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <set>
 #include <string>
@@ -15,16 +16,23 @@
 namespace tidegate::attach {
 
 struct Barrier {
-  PortList ports;
+  // What its rules are made from, which seldom changes.
+  struct Rules {
+    PortList ports;
+    DeviceSet shut;  // Nothing is routed through these, though they have programs.
+    bool has_vrf = false;
+
+    // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's
+    // own packets from routed ones. Empty on a machine without bridges.
+    std::set<Prefix> own_addresses;
+
+    bool operator==(const Rules&) const = default;
+  };
+
+  Rules rules;
   DeviceSet policed;        // The ports that have their programs.
   DeviceSet with_programs;  // Those, and the other devices that have theirs.
   DeviceSet seen;           // All of those, and the devices that can have none.
-  DeviceSet shut;           // Nothing is routed through these all the same.
-  bool has_vrf = false;     // Among those seen.
-
-  // The machine's addresses. Rules that can see a bridge's ports have no other way to tell the machine's own
-  // packets from routed ones. Empty on a machine without bridges.
-  std::set<Prefix> own_addresses;
 
   bool operator==(const Barrier&) const = default;
 };
@@ -49,11 +57,15 @@ struct EarlierBarrier {
 class BarrierKeeper {
  public:
   // Replaces the barrier in one step, unless the kernel has just that one.
-  [[nodiscard]] absl::Status keep(const Barrier& wanted, bool has_firewall_changed);
+  [[nodiscard]] absl::Status keep(const Barrier& wanted);
 
  private:
+  [[nodiscard]] bool try_to_update(const Barrier& wanted, std::uint32_t generation);
+
   std::optional<Barrier> in_force_;
-  std::string listing_;  // Of that, by nft.
+  std::string listing_;  // Of its rules, by nft.
+  std::uint32_t generation_ = 0;  // Of nftables, when it was last known to be in force.
+  std::size_t room_ = 0;  // In each of its sets.
 };
 
 }  // namespace tidegate::attach

@@ -42,6 +42,7 @@ class Layout {
   DeviceSet addressed;      // They have an address beyond their link's own.
   DeviceSet default_ways;   // A default route leaves by them.
   DeviceSet with_guests;    // Ports that take frames for a macvtap, or for a container's macvlan.
+  DeviceSet to_own_tunnels;  // Veths into a namespace to which a tunnel of this one has been moved.
   DeviceSet timed;          // Their queues send by delivery time, so no stamp passes them.
   DeviceSet in_flowtables;  // Of nftables.
   DeviceSet offloaded;      // They are in a flowtable that hands its flows to the card.

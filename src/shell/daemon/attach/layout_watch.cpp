@@ -21,7 +21,12 @@ namespace {
 using netlink::find_attribute, netlink::text_of, netlink::value_of;
 
 constexpr std::uint16_t kNamePrefix = 2;  // NFTA_DEVICE_PREFIX, which older headers lack.
-constexpr int kRestAfterRoutes = 20;      // Times as long as reading them took.
+
+// When a reading that began at `start` may be repeated. A long one then takes a twentieth of the time.
+Instant after_rest(Instant start) {
+  const Duration length = local_now() - start;
+  return length < 5ms ? start : start + 20 * length;
+}
 
 template <typename Header>
 std::string_view attributes_of(std::string_view entry) {
@@ -86,6 +91,24 @@ void read_sharers(Layout& layout) {
   }
 }
 
+// A tunnel that is moved goes on sending and receiving in the namespace where it was made. The veth's other
+// end shows by which number that is known.
+DeviceSet veths_to_own_tunnels(const std::vector<Device>& devices) {
+  DeviceSet found;
+  std::map<int, std::vector<Device>> by_namespace;
+  for (const Device& veth : devices) {
+    if (veth.kind != "veth" || !veth.leads_elsewhere) continue;
+    std::vector<Device>& far = by_namespace[veth.far_namespace];
+    if (far.empty()) far = list_devices_in(veth.far_namespace).value_or(far);
+    const auto peer = std::ranges::find(far, veth.far_device, &Device::index);
+    const auto is_ours = [&](const Device& device) {
+      return is_plain_tunnel(device) && device.leads_elsewhere && device.far_namespace == peer->far_namespace;
+    };
+    if (peer != far.end() && std::ranges::any_of(far, is_ours)) found.insert(veth.index);
+  }
+  return found;
+}
+
 DeviceSet devices_in_flowtable(std::string_view flowtable, const Layout& layout) {
   DeviceSet found;
   for (const std::uint16_t type : {std::uint16_t{NFTA_DEVICE_NAME}, kNamePrefix}) {
@@ -138,7 +161,7 @@ absl::Status LayoutWatch::read_routes() {
                                   [&](std::string_view entry) { ways.merge(default_ways_in(entry)); }));
   default_ways_ = std::move(ways);
   are_routes_stale_ = false;
-  routes_due_ = start + (local_now() - start) * kRestAfterRoutes;
+  routes_due_ = after_rest(start);
   return absl::OkStatus();
 }
 
@@ -189,6 +212,11 @@ absl::StatusOr<Layout> LayoutWatch::read(const std::vector<DeviceAddress>& addre
   TIDEGATE_TRY(read_queues_and_filters());
   TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
   Layout layout(devices);
+  if (const Instant start = local_now(); start >= namespaces_due_) {
+    to_own_tunnels_ = veths_to_own_tunnels(devices);
+    namespaces_due_ = after_rest(start);
+  }
+  layout.to_own_tunnels = to_own_tunnels_;
   // The kernel also finds a device by an alternative name.
   for (const std::string& entry : list_.entries) {
     if (!PortList::is_pattern(entry)) ports_.insert(static_cast<int>(if_nametoindex(entry.c_str())));

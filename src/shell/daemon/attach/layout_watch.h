@@ -37,9 +37,11 @@ class LayoutWatch {
   DeviceSet in_flowtables_;
   DeviceSet asked_for_;
   DeviceSet timed_;
+  DeviceSet to_own_tunnels_;
   bool are_routes_stale_ = true;
   bool are_filters_stale_ = true;
   Instant routes_due_ = kLongAgo;
+  Instant namespaces_due_ = kLongAgo;
   Fd route_changes_;
   Fd filter_changes_;
 };

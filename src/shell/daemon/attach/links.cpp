@@ -31,10 +31,10 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
                 .has_link = (header.ifi_flags & IFF_RUNNING) != 0,
                 .has_xdp = value_of<std::uint8_t>(
                                find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0,
-                .leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty()};
-  if (!device.leads_elsewhere)
-    (device.is({"netkit", "veth"}) ? device.peer : device.lower) =
-        value_of<int>(find_attribute(attributes, IFLA_LINK));
+                .leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty(),
+ .far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID))};
+  int& near = device.is({"netkit", "veth"}) ? device.peer : device.lower;
+  (device.leads_elsewhere ? device.far_device : near) = value_of<int>(find_attribute(attributes, IFLA_LINK));
   const std::string_view settings = find_attribute(info, IFLA_INFO_DATA);
   if (device.kind == "vlan") device.vlan = value_of<std::uint16_t>(find_attribute(settings, IFLA_VLAN_ID));
   if (device.kind == "bridge") {
@@ -47,15 +47,22 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
   return device;
 }
 
+absl::StatusOr<std::vector<Device>> list_with(const std::string& attributes) {
+  std::vector<Device> devices;
+  const auto take = [&](std::string_view entry) {
+    const auto header = netlink::value_of<ifinfomsg>(entry);
+    devices.push_back(read_device(header, entry.substr(std::min(entry.size(), sizeof header))));
+  };
+  TIDEGATE_TRY(netlink::dump(RTM_GETLINK, netlink::bytes_of(ifinfomsg{}) + attributes, take));
+  return devices;
+}
+
 }  // namespace
 
-absl::StatusOr<std::vector<Device>> list_devices() {
-  std::vector<Device> devices;
-  TIDEGATE_TRY(
-      netlink::list(RTM_GETLINK, ifinfomsg{}, [&](const ifinfomsg& header, std::string_view attributes) {
-        devices.push_back(read_device(header, attributes));
-      }));
-  return devices;
+absl::StatusOr<std::vector<Device>> list_devices() { return list_with(""); }
+
+absl::StatusOr<std::vector<Device>> list_devices_in(int far_namespace) {
+  return list_with(netlink::attribute(IFLA_TARGET_NETNSID, netlink::bytes_of(far_namespace)));
 }
 
 bool has_ethernet_headers(const Device& device) { return device.type == ARPHRD_ETHER; }

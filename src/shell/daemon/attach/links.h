@@ -35,11 +35,16 @@ struct Device {
   bool calls_firewall = false;     // As a bridge, by its own setting.
   bool filters_vlans = false;      // As a bridge.
   bool leads_elsewhere = false;    // What it sends goes on in another namespace.
+  int far_namespace = 0;  // That one's number here...
+  int far_device = 0;  // ...and the device's index there.
   std::uint64_t link_address = 0;  // Its six bytes, and two of zero.
 };
 
 // All devices of this network namespace.
 [[nodiscard]] absl::StatusOr<std::vector<Device>> list_devices();
+
+// The same for the namespace that has this number here.
+[[nodiscard]] absl::StatusOr<std::vector<Device>> list_devices_in(int far_namespace);
 
 // The programs can read the packets of these two sorts of device.
 [[nodiscard]] bool has_ethernet_headers(const Device& device);

@@ -117,12 +117,8 @@ bool is_on_the_way(Family family, std::uint8_t its_family, std::string_view chai
 absl::Status check_chain(const nfgenmsg& header, std::string_view chain) {
   const std::string_view table = text_of(find_attribute(chain, NFTA_CHAIN_TABLE));
   const std::string_view name = text_of(find_attribute(chain, NFTA_CHAIN_NAME));
-  const auto padded = [](std::string_view text) {
-    return std::string(text).append(4 - text.size() % 4, '\0');
-  };
-  const std::string its_rules = netlink::bytes_of(header) +
-                                netlink::attribute(NFTA_RULE_TABLE, padded(table)) +
-                                netlink::attribute(NFTA_RULE_CHAIN, padded(name));
+  const std::string its_rules = netlink::bytes_of(header) + netlink::text_attribute(NFTA_RULE_TABLE, table) +
+                                netlink::text_attribute(NFTA_RULE_CHAIN, name);
   bool acts = be32toh(value_of<std::uint32_t>(find_attribute(chain, NFTA_CHAIN_POLICY))) != NF_ACCEPT ||
               text_of(find_attribute(chain, NFTA_CHAIN_TYPE)) == "nat";
   TIDEGATE_TRY(netlink::dump(

@@ -165,7 +165,7 @@ template <bool kIsPort>
   if (is_released(packet)) {
     cap = release_of(packet).payer;
     // With br_netfilter, a bridge itself passes on a frame that NAT turns back, past its own hooks.
-    owes_port = (kIsPort || has_trait(packet.ifindex, kBelowFirewall)) && content == Content::kIp &&
+    owes_port = (acts_as_port || has_trait(packet.ifindex, kBelowFirewall)) && content == Content::kIp &&
                 release_of(packet).origin.toll.direction != end;
     if (take_back_outgoing(&packet, words_of(frame)) != kGoOn) return kDrop;
   } else if (!owes_port || has_stamp || packet.ingress_ifindex == 0 ||
