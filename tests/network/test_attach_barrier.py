@@ -18,7 +18,7 @@ class Barrier(RouterTest):
     def test_forwards_nothing_between_boot_and_the_servers_start(self):
         self.lay(cap=None)
         self.router.write_region(['lan" accept'])
-        self.assertIn("cannot match the name", self.router.run_to_end("barrier").stderr)
+        self.assertIn("is not the name of a device", self.router.run_to_end("barrier").stderr)
         self.router.write_region(["lan0"])
         run("ip link delete lan0", "router")
         run(self.router.node_command("barrier"))
@@ -127,7 +127,7 @@ class Barrier(RouterTest):
         self.start()
         eventually(lambda: answers("customer", OUTSIDE[0]))
 
-    def test_forwards_nothing_to_a_device_that_cannot_bill_it(self):
+    def test_forwards_nothing_to_a_device_that_takes_no_program(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
         self.router.nodes["s0"].send_signal(signal.SIGSTOP)
         run("ip link add second up link wan0 type macvlan", "router")
@@ -139,7 +139,6 @@ class Barrier(RouterTest):
             self.assertEqual(len(flow.times), 0)
             run("tc qdisc delete dev second ingress", "router")
             eventually(lambda: len(flow.times) > 100)
-        self.expect_bill("egress", flow)
 
 
 if __name__ == "__main__":

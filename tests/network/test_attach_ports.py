@@ -21,6 +21,11 @@ FAR_LINK_ADDRESS = "02:00:00:00:00:09"
 SECOND_OUTSIDE = "203.0.113.2"
 
 
+def bridge_the_uplink():
+    on_router("ip address flush dev wan0", "ip link add br0 up type bridge", "ip link set wan0 master br0")
+    run(f"ip link set eth0 address {FAR_LINK_ADDRESS}", "internet")
+
+
 class GuestFlow(Flow):
     """From a guest on a new TAP of br0. It sends from before the TAP is up, and deletes it at the end."""
 
@@ -77,8 +82,7 @@ class PortsTest(RouterTest):
 class Hypervisor(PortsTest):
     def lay_host(self, attach, **settings):
         self.lay(cap=None)
-        on_router("ip address flush dev wan0", "ip link add br0 up type bridge", "ip link set wan0 master br0")
-        run(f"ip link set eth0 address {FAR_LINK_ADDRESS}", "internet")
+        bridge_the_uplink()
         self.router.write_region(attach, **settings)
 
     def test_a_guest_that_matches_is_capped_and_billed_from_its_first_packet_and_may_go(self):

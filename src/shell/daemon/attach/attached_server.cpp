@@ -209,10 +209,9 @@ absl::StatusOr<bool> detach(const std::filesystem::path& region_file, std::optio
   TIDEGATE_TRY(check_no_server_runs());
   TIDEGATE_TRY(check_can_open_programs());
   const std::optional<LeftoverUsage> leftover = EarlierMemory().take_usage();
-  TIDEGATE_ASSIGN(const bool had_programs, detach_from_all_devices());
+  TIDEGATE_ASSIGN(const bool was_attached, detach_from_all_devices());
   unpin_unused();
-  if (!had_programs && !has_barrier_tables()) return false;
-  TIDEGATE_TRY(remove_barrier());
+  if (!was_attached) return false;
   // Last, as somebody who detaches a crashed server wants traffic to flow again at once.
   if (const absl::Status status = close_usage_by_file(region_file, self, leftover); !status.ok())
     spdlog::warn("its last usage may be lost, or its bills lack a gap from now on: {}", message_of(status));

@@ -130,7 +130,7 @@ void Attachment::keep_former_ports_closed() {
   for (const auto& [index, device] : layout_.devices()) {
     if (near_ports.contains(index) || is_own_tap(device)) continue;
     const OwnProgram program = Hook{index, Hook::Side::kIncoming}.own_program();
-    if (program && program.name != kSideInName) former_ports_.insert(index);
+    if (program && program.name != kSideInName && program.name != kIdleName) former_ports_.insert(index);
   }
 }
 

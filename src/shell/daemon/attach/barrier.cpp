@@ -76,13 +76,15 @@ std::string forwarding_rules(const PortList& ports, std::string_view stamp) {
   return fmt::format(
       "iif @policed oif @with_programs accept; oif @policed iif @seen accept; iif @policed drop; {}{}"
       "iif != @seen drop; oif != @seen drop comment \"{}{}\";",
-      by_name(ports, "iif", "drop"), by_name(ports, "oif", "drop"), stamp, ports.are_uplinks ? kForUplinks : "");
+      by_name(ports, "iif", "drop"), by_name(ports, "oif", "drop"), stamp,
+      ports.are_uplinks ? kForUplinks : "");
 }
 
 // To the firewall, a packet from a VRF's device comes in by the VRF. Only `sdif` is the device, and 0 for
 // others.
 std::string routing_rules(const Barrier::Rules& rules) {
-  std::string text = rules.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(rules.shut));
+  std::string text =
+      rules.shut.empty() ? "" : fmt::format("iif {0} drop; oif {0} drop; ", list_of(rules.shut));
   if (!rules.has_vrf) return text;
   if (!rules.shut.empty()) text += fmt::format("meta sdif {} drop; ", list_of(rules.shut));
   return text + fmt::format("meta sdif != {} meta sdif != @seen drop; ", number_of(0)) +
@@ -136,7 +138,8 @@ absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::
   std::string option = "--file=-";
   std::string terse = "--terse";  // Lists no elements of named sets.
   std::string check = "--check";
-  const std::array<char*, 5> arguments{name.data(), terse.data(), option.data(), run == Run::kDry ? check.data() : nullptr};
+  const std::array<char*, 5> arguments{name.data(), terse.data(), option.data(),
+                                       run == Run::kDry ? check.data() : nullptr};
   pid_t child = 0;
   const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -154,8 +157,9 @@ absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::
 absl::Status write(std::string_view first, const Barrier& barrier, std::string_view stamp,
                    Run run = Run::kReal) {
   const std::string rules = forwarding_rules(barrier.rules.ports, stamp);
-  return run_nft(fmt::format("{0}table inet tidegate {{ {1}{2} }}\ntable bridge tidegate {{ {1}{3}{4} }}\n", first,
-                             declare_sets(barrier), chain("barrier", "forward", routing_rules(barrier.rules) + rules),
+  return run_nft(fmt::format("{0}table inet tidegate {{ {1}{2} }}\ntable bridge tidegate {{ {1}{3}{4} }}\n",
+                             first, declare_sets(barrier),
+                             chain("barrier", "forward", routing_rules(barrier.rules) + rules),
                              chain("barrier", "forward", rules), port_chains(barrier.rules)),
                  run)
       .status();

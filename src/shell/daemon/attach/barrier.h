@@ -63,9 +63,9 @@ class BarrierKeeper {
   [[nodiscard]] bool try_to_update(const Barrier& wanted, std::uint32_t generation);
 
   std::optional<Barrier> in_force_;
-  std::string listing_;  // Of its rules, by nft.
+  std::string listing_;           // Of its rules, by nft.
   std::uint32_t generation_ = 0;  // Of nftables, when it was last known to be in force.
-  std::size_t room_ = 0;  // In each of its sets.
+  std::size_t room_ = 0;          // In each of its sets.
 };
 
 }  // namespace tidegate::attach

@@ -6,7 +6,9 @@
 #include <cstring>
 #include <set>
 
+#include "absl/cleanup/cleanup.h"
 #include "base/status.h"
+#include "daemon/attach/barrier.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/leftover_usage.h"
 #include "daemon/attach/links.h"
@@ -52,21 +54,33 @@ absl::Status check_no_server_runs() {
                                        " is running on this machine: stop it first");
 }
 
+// Removing a program waits for tens of milliseconds, and replacing one does not. So packets flow again first.
 absl::StatusOr<bool> detach_from_all_devices() {
-  TIDEGATE_ASSIGN(const std::vector<Device> devices, list_devices());
-  absl::Status result;
-  bool were_any = false;
+  TIDEGATE_ASSIGN(std::vector<Device> devices, list_devices());
+  std::erase_if(devices, [](const Device& device) { return own_programs_of(device).empty(); });
+  if (devices.empty() && !has_barrier_tables()) return false;
   EarlierMemory earlier;
+  TIDEGATE_ASSIGN(const Fd idle, load_idle_program(kIdleName));
+  TIDEGATE_TRY(pin_program(idle));
+  const absl::Cleanup unpin = unpin_own;
+  absl::Status result;
   for (const Device& device : devices) {
-    if (own_programs_of(device).empty()) continue;
-    were_any = true;
-    absl::Status status = detach_xdp(device.index);
-    for (const Hook::Side side : Hook::kSides) status.Update(Hook{device.index, side}.detach());
-    if (!status.ok()) result.Update(in_context(device.name, status));
+    if (device.has_xdp) result.Update(in_context(device.name, detach_xdp(device.index)));
+    for (const Hook::Side side : Hook::kSides) {
+      if (const Hook hook{device.index, side}; hook.own_program()) hook.attach(idle, idle).IgnoreError();
+    }
+  }
+  earlier.retire();
+  result.Update(remove_barrier());
+  for (const Device& device : devices) {
+    for (const Hook::Side side : Hook::kSides) {
+      const absl::Status status = Hook{device.index, side}.detach();
+      if (!status.ok() && if_nametoindex(device.name.c_str()) != 0)
+        result.Update(in_context(device.name, status));
+    }
   }
   TIDEGATE_TRY(result);
-  earlier.retire();
-  return were_any;
+  return true;
 }
 
 void unpin_unused() {

@@ -9,6 +9,8 @@
 // What a command does to the machine's devices before a server starts, or after it has ended.
 namespace tidegate::attach {
 
+inline constexpr const char* kIdleName = "tidegate_idle";  // Of the program that a detach may have left.
+
 // Replaces alternative names by main ones, which are all that the firewall and the kernel's settings go by.
 void resolve_names(std::vector<std::string>& names);
 
@@ -17,7 +19,8 @@ void resolve_names(std::vector<std::string>& names);
 // A machine has room for one attached server, which puts a program on each of its devices.
 [[nodiscard]] absl::Status check_no_server_runs();
 
-// Removes tidegate's programs from every device of this network namespace. Returns whether there were any.
+// Removes the barrier, and tidegate's programs from every device of this network namespace. Returns whether
+// there were any.
 [[nodiscard]] absl::StatusOr<bool> detach_from_all_devices();
 
 // Frees the programs and maps of earlier daemons, as far as no device has them any more.

@@ -209,6 +209,14 @@ class Chain {
 
 }  // namespace
 
+absl::StatusOr<Fd> load_idle_program(const char* name) {
+  const std::array<bpf_insn, 2> go_on = {
+      {{.code = BPF_ALU64 | BPF_MOV, .imm = TC_ACT_UNSPEC}, {.code = BPF_JMP | BPF_EXIT}}};
+  Fd program(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, name, "", go_on.data(), go_on.size(), nullptr));
+  if (!program) return errno_status("cannot load a BPF program");
+  return program;
+}
+
 absl::Status Hook::attach(const Fd& program, const Fd& stand_in) const {
   Chain chain(*this);
   TIDEGATE_TRY(chain.read());
@@ -223,10 +231,7 @@ absl::Status Hook::attach(const Fd& program, const Fd& stand_in) const {
 }
 
 absl::Status Hook::try_out() const {
-  const std::array<bpf_insn, 2> go_on = {
-      {{.code = BPF_ALU64 | BPF_MOV, .imm = TC_ACT_UNSPEC}, {.code = BPF_JMP | BPF_EXIT}}};
-  const Fd trial(bpf_prog_load(BPF_PROG_TYPE_SCHED_CLS, "trial", "", go_on.data(), go_on.size(), nullptr));
-  if (!trial) return errno_status("cannot load a BPF program");
+  TIDEGATE_ASSIGN(const Fd trial, load_idle_program("trial"));
   Chain chain(*this);
   TIDEGATE_TRY(chain.read());
   if (std::ranges::any_of(chain.entries(), [](const Entry& entry) { return static_cast<bool>(entry.own); }))

@@ -9,6 +9,9 @@
 
 namespace tidegate::attach {
 
+// One that leaves every packet to the next program.
+[[nodiscard]] absl::StatusOr<Fd> load_idle_program(const char* name);
+
 // The place where a program sees the packets that come in at one device, or those that go out. It is tcx, or
 // clsact before Linux 6.6. Either way the device itself keeps the program and its maps, so they stay when the
 // process ends.

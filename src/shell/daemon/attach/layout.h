@@ -39,14 +39,14 @@ class Layout {
   DeviceSet ports;           // The devices that the region file names.
   bool are_uplinks = false;  // Otherwise those face the members.
 
-  DeviceSet addressed;      // They have an address beyond their link's own.
-  DeviceSet default_ways;   // A default route leaves by them.
-  DeviceSet with_guests;    // Ports that take frames for a macvtap, or for a container's macvlan.
+  DeviceSet addressed;       // They have an address beyond their link's own.
+  DeviceSet default_ways;    // A default route leaves by them.
+  DeviceSet with_guests;     // Ports that take frames for a macvtap, or for a container's macvlan.
   DeviceSet to_own_tunnels;  // Veths into a namespace to which a tunnel of this one has been moved.
-  DeviceSet timed;          // Their queues send by delivery time, so no stamp passes them.
-  DeviceSet in_flowtables;  // Of nftables.
-  DeviceSet offloaded;      // They are in a flowtable that hands its flows to the card.
-  DeviceSet asked_for;      // Some outgoing filter matches the packets that have come in at them.
+  DeviceSet timed;           // Their queues send by delivery time, so no stamp passes them.
+  DeviceSet in_flowtables;   // Of nftables.
+  DeviceSet offloaded;       // They are in a flowtable that hands its flows to the card.
+  DeviceSet asked_for;       // Some outgoing filter matches the packets that have come in at them.
   DeviceSet unshared;  // Ports with no further link address, and no incoming program or filter of others.
   bool bridges_call_firewall = false;  // As the module br_netfilter has them do.
 

@@ -32,7 +32,7 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
                 .has_xdp = value_of<std::uint8_t>(
                                find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0,
                 .leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty(),
- .far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID))};
+                .far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID))};
   int& near = device.is({"netkit", "veth"}) ? device.peer : device.lower;
   (device.leads_elsewhere ? device.far_device : near) = value_of<int>(find_attribute(attributes, IFLA_LINK));
   const std::string_view settings = find_attribute(info, IFLA_INFO_DATA);

@@ -35,8 +35,8 @@ struct Device {
   bool calls_firewall = false;     // As a bridge, by its own setting.
   bool filters_vlans = false;      // As a bridge.
   bool leads_elsewhere = false;    // What it sends goes on in another namespace.
-  int far_namespace = 0;  // That one's number here...
-  int far_device = 0;  // ...and the device's index there.
+  int far_namespace = 0;           // That one's number here...
+  int far_device = 0;              // ...and the device's index there.
   std::uint64_t link_address = 0;  // Its six bytes, and two of zero.
 };
 

@@ -34,7 +34,8 @@ std::string filling(std::uint8_t family, const std::string& name, const std::set
   for (const int device : devices) {
     list += nested(NFTA_LIST_ELEM, nested(NFTA_SET_ELEM_KEY, attribute(NFTA_DATA_VALUE, bytes_of(device))));
     if (list.size() < kMostListBytes && device != *devices.rbegin()) continue;
-    messages += request(type_of(NFT_MSG_NEWSETELEM), NLM_F_CREATE, target + nested(NFTA_SET_ELEM_LIST_ELEMENTS, list));
+    messages += request(type_of(NFT_MSG_NEWSETELEM), NLM_F_CREATE,
+                        target + nested(NFTA_SET_ELEM_LIST_ELEMENTS, list));
     list.clear();
   }
   return messages;
@@ -55,7 +56,8 @@ absl::StatusOr<std::uint32_t> read_nft_generation() {
 absl::Status fill_nft_sets(const std::map<std::string, std::set<int>>& sets, std::uint32_t generation) {
   constexpr const char* kWhat = "cannot change the barrier's sets";
   const std::string header = bytes_of(nfgenmsg{.res_id = htobe16(NFNL_SUBSYS_NFTABLES)});
-  std::string batch = request(NFNL_MSG_BATCH_BEGIN, 0, header + attribute(NFNL_BATCH_GENID, bytes_of(htobe32(generation))));
+  std::string batch =
+      request(NFNL_MSG_BATCH_BEGIN, 0, header + attribute(NFNL_BATCH_GENID, bytes_of(htobe32(generation))));
   for (const std::uint8_t family : kFamilies) {
     for (const auto& [name, devices] : sets) batch += filling(family, name, devices);
   }

@@ -15,6 +15,7 @@ namespace tidegate::attach {
 
 // Replaces what is in those sets of devices, of the tables `inet tidegate` and `bridge tidegate`, in one
 // change. It fails unless the tables are still at that generation.
-[[nodiscard]] absl::Status fill_nft_sets(const std::map<std::string, std::set<int>>& sets, std::uint32_t generation);
+[[nodiscard]] absl::Status fill_nft_sets(const std::map<std::string, std::set<int>>& sets,
+                                         std::uint32_t generation);
 
 }  // namespace tidegate::attach

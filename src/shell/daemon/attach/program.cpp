@@ -153,8 +153,8 @@ absl::StatusOr<Program> Program::load(bool has_uplinks) {
   // With room for old and new routes while they change.
   TIDEGATE_ASSIGN(program.route_map, make_map(BPF_MAP_TYPE_LPM_TRIE, "tidegate_routes", sizeof(TrieKey),
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
-  TIDEGATE_ASSIGN(program.device_map,
-                  make_map(BPF_MAP_TYPE_HASH, "tidegate_facts", sizeof(Place), sizeof(DeviceFacts), kMostDevices));
+  TIDEGATE_ASSIGN(program.device_map, make_map(BPF_MAP_TYPE_HASH, "tidegate_facts", sizeof(Place),
+                                               sizeof(DeviceFacts), kMostDevices));
   TIDEGATE_TRY(load_code(program));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));

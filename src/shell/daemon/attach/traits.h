@@ -18,8 +18,8 @@ enum Trait : std::uint16_t {
   kBelowFirewall = 1U << 8U,   // The firewall sees what comes in here before a bridge that is a port does.
   kAskedFor = 1U << 9U,        // Some outgoing filter matches the packets that have come in at it.
   kMayHideMember = 1U << 10U,  // It is no port, but a member may be behind it: see `stray_device`.
-  kUnwraps = 1U << 11U,  // It leads to a namespace that has the device of a tunnel which ends in this one.
-  kUnderPort = 1U << 12U,      // A flowtable may take its frames past a port above: see bpf/shortcuts.h.
+  kUnwraps = 1U << 11U,    // It leads to a namespace that has the device of a tunnel which ends in this one.
+  kUnderPort = 1U << 12U,  // A flowtable may take its frames past a port above: see bpf/shortcuts.h.
 };
 
 // What DeviceFacts are about: a device, or its frames of one VLAN, or all of its other frames. The last two

@@ -149,8 +149,9 @@ int come_in_at_side(Packet& packet) {
   } else {
     remove_stamps(packet);
   }
-  const bool may_need_stamp = shared().has_uplinks || ShortStamp::is_on(packet) ||
-                              has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember | kUnderPort);
+  const bool may_need_stamp =
+      shared().has_uplinks || ShortStamp::is_on(packet) ||
+      has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember | kUnderPort);
   if (!may_need_stamp || shared().is_retired.get()) return kGoOn;
   return has_stray_tag(packet) && remove_stray_tag(&packet) == 0 ? kDrop : stamp_at_side(&packet);
 }

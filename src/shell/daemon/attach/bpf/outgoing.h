@@ -147,7 +147,8 @@ namespace {
 
 template <bool kIsPort>
 [[gnu::always_inline]] int go_out(Packet& packet) {
-  const bool acts_as_port = kIsPort || (has_trait(packet.ifindex, kUnderPort) && is_routed_under_port(&packet) != 0);
+  const bool acts_as_port =
+      kIsPort || (has_trait(packet.ifindex, kUnderPort) && is_routed_under_port(&packet) != 0);
   const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
   if (!acts_as_port && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember))
     return kGoOn;

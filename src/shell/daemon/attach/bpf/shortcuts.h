@@ -39,7 +39,8 @@ extern "C" {
 // Whether an outgoing packet has been routed to the port above. One that its bridge only passes on is free.
 [[gnu::noinline]] int is_routed_under_port(__sk_buff* packet) {
   const DeviceFacts underside = underside_of(*packet);
-  if (underside.traits == 0 || (packet->ingress_ifindex == 0 && !Stamp::on(*packet).is(Stamp::kRelease))) return 0;
+  if (underside.traits == 0 || (packet->ingress_ifindex == 0 && !Stamp::on(*packet).is(Stamp::kRelease)))
+    return 0;
   if (!is_bridged_there(*packet, underside, LinkEnd::kSender) ||
       !has_trait(packet->ingress_ifindex, kUnderPort))
     return 1;
