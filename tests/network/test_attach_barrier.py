@@ -53,7 +53,7 @@ class Barrier(RouterTest):
         lay_lan()
         self.expect_leak_until_the_server_starts()
 
-    def test_known_issue_nor_does_one_with_the_index_of_the_old_after_a_crash(self):
+    def test_known_issue_a_device_with_the_index_of_the_old_forwards_nothing_after_a_crash(self):
         self.lay(environment={"LD_PRELOAD": no_tcx})
         self.router.nodes["s0"].kill()
         self.router.nodes["s0"].wait()

@@ -182,15 +182,10 @@ class Guests(RouterTest):
         for flow in self.flows_of_a_container_that_is_new_to_a_stopped_server():
             self.expect_stopped(flow)
 
-    def test_known_issue_nor_to_one_that_has_sent_nothing_yet(self):
-        inwards, outwards = self.flows_of_a_container_that_is_new_to_a_stopped_server(has_ipv6=False)
-        with inwards:
-            eventually(lambda: inwards.times, 10)  # If not, the known issue has gone.
-        with outwards:
-            eventually(lambda: outwards.sent > 200)
-        if tells_namespaces():
-            self.assertEqual(outwards.times, [])
-            self.expect_stopped(flow_between(("customer", MEMBERS[0]), ("guest", GUEST)))
+    @unittest.skipUnless(tells_namespaces(), "it takes Linux 6.13")
+    def test_a_stopped_server_passes_nothing_to_a_new_container_that_has_sent_nothing_yet(self):
+        for flow in self.flows_of_a_container_that_is_new_to_a_stopped_server(has_ipv6=False):
+            self.expect_stopped(flow)
 
     def test_fragments_that_the_firewall_keeps_for_a_while_pay_once_beside_a_macvlan(self):
         self.lay(cap=None)

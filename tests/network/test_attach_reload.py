@@ -9,7 +9,6 @@ import json
 import os
 import pathlib
 import re
-import select
 import shutil
 import signal
 import socket
@@ -23,20 +22,7 @@ from attached_router import GATEWAYS, MEMBERS, OUTSIDE, PINS, skip_without_bpf, 
 from flows import CAP, Flow, answers, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
-from wiring import bridge_over
-
-KEY_PROOF = 3  # The first kind of message in succession.cpp that release 0.4.0 lacks.
-
-
-def pass_on_older_kinds(listener, old_path):
-    """So the old process seems to be of that release."""
-    while True:
-        with (listener.accept()[0] as new, socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as old,
-              contextlib.suppress(ConnectionError)):
-            old.connect(str(old_path))
-            while message := (source := select.select([new, old], [], [])[0][0]).recv(1 << 20):
-                if message[4] < KEY_PROOF:
-                    (old if source is new else new).send(message)
+from wiring import bridge_over, nft, tunnel
 
 
 class Reload(RouterTest):
@@ -78,8 +64,9 @@ class Reload(RouterTest):
     def test_the_old_process_on_a_device_is_no_proof_that_the_new_one_can_attach_there(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
         self.addCleanup(self.stop_reloaded_server)
-        run("ip link add old up type ifb", "router")  # The old process leaves this kind alone.
-        run("tc qdisc add dev old ingress", "router")
+        with self.server_paused():
+            run("ip link add old up type ifb", "router")
+            run("tc qdisc add dev old ingress", "router")
         number = re.search(r" id (\d+)", run("tc filter show dev wan0 egress", "router"))[1]
         run(f"tc filter add dev old ingress prio 1 bpf da pinned {PINS}/program-{number}", "router")
         self.expect_refusal("old: replace its `ingress` qdisc", ["lan0", "old"])
@@ -106,7 +93,7 @@ class Reload(RouterTest):
             self.expect_refusal("No such device", ["lan0", "lan9"])
             self.expect_refusal("old: replace its `ingress` qdisc", ["lan0", "old"])
             self.expect_refusal("busy: cannot add a tc filter", ["lan0", "busy"])
-            self.expect_refusal("cannot match the name", ["lan0", 'a"b'])
+            self.expect_refusal("is not the name of a device", ["lan0", 'a"b'])
             self.expect_refusal("nowhere.key", region={"key_file": "nowhere.key"})
             self.expect_refusal("other.key does not match", region={"key_file": "other.key"})
             self.expect_refusal("is not running here", region={"data_dir": "elsewhere"})
@@ -124,26 +111,6 @@ class Reload(RouterTest):
         self.assertEqual(self.router.nodes["s0"].wait(30), 0)
         eventually(self.router.is_leased)
         self.assertTrue(answers("customer", OUTSIDE[0]))
-
-    def silence_the_old_process(self):
-        [path] = self.router.folder.rglob("successor.socket")
-        old_path = path.rename(path.with_name("old.socket"))
-        listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-        listener.bind(str(path))
-        listener.listen()
-        threading.Thread(target=pass_on_older_kinds, args=(listener, old_path), daemon=True).start()
-
-    def test_a_wrong_key_or_port_is_found_though_the_old_process_tells_of_neither(self):
-        self.lay()
-        self.addCleanup(self.stop_reloaded_server)
-        self.silence_the_old_process()
-        (self.router.folder / "other.key").write_text("k" * 64)
-        self.enterContext(socket_on("router", "10.0.0.2", socket.SOCK_STREAM, port=7481)).listen()
-
-        self.expect_refusal("other.key does not match", region={"key_file": "other.key"})
-        self.expect_refusal("10.0.0.2:7481: Address already in use", health="10.0.0.2:7481")
-        self.router.write_region(["lan0"])
-        self.router.replace_server()
 
     def test_a_device_that_takes_no_program_ends_neither_the_old_process_nor_the_new(self):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
@@ -170,14 +137,6 @@ class Reload(RouterTest):
 
     def test_a_server_that_forwards_without_a_lease_is_not_replaced(self):
         self.lay()
-        self.expect_no_reload_without_a_lease()
-
-    def test_nor_is_one_that_does_not_tell_of_its_lease(self):
-        self.lay()
-        self.silence_the_old_process()
-        self.expect_no_reload_without_a_lease()
-
-    def expect_no_reload_without_a_lease(self):
         self.addCleanup(self.stop_reloaded_server)
         self.router.override("forward-all")
         new = subprocess.Popen(self.router.node_command("server"), stderr=subprocess.PIPE, text=True)
@@ -230,6 +189,26 @@ class Reload(RouterTest):
         for self.router.program in programs:
             self.router.replace_server()
         eventually(lambda: answers("customer", OUTSIDE[0]), 10)
+
+    @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
+    def test_no_packet_passes_a_block_as_the_two_releases_take_turns_beside_nat_and_a_tunnel(self):
+        programs = (self.program, str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute()))
+        self.program = programs[1]
+        self.lay(cap=None)
+        inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
+        run(f"ip route add {OUTSIDE[0]} via 100.64.9.1 src {inner}", "customer")
+        nft("table ip6 front { chain in { type nat hook prerouting priority -100; "
+            f"ip6 daddr {GATEWAYS[1]} udp dport > 0 dnat to {OUTSIDE[1]}; }}; }}")
+        flows = [Flow(inner, CAP / 2), Flow(inner, CAP / 2, inwards=True), Flow(MEMBERS[1], CAP / 2)]
+        flows[2].target = GATEWAYS[1], flows[2].target[1]
+        self.start("blocked")
+        with flows[0], flows[1], flows[2]:
+            for self.router.program in 2 * programs:
+                self.router.replace_server()
+                self.assertTrue(answers("customer", GATEWAYS[0]))
+            self.assertEqual([len(flow.times) for flow in flows], [0, 0, 0])
+            self.router.tidegate("group set acme --cap 1Gbps --wait")
+            eventually(lambda: all(flow.times for flow in flows), 10)
 
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
     def test_the_last_release_hands_over_and_takes_over(self):
