@@ -21,7 +21,8 @@ constexpr Duration kLookGap = 4ms;
 constexpr Duration kGapForEachQdisc = 50us;
 
 constexpr Duration kDeviceGap = 1s;
-constexpr Duration kFilterGap = 100ms;  // For each device in use, but each look checks only one.
+constexpr Duration kFilterGap = 100ms;  // For each device in use, but a look checks only one in so many.
+constexpr std::size_t kPlacesForEachCheck = 16;
 constexpr Duration kTraceTime = 2s;     // After the last sign of delay or loss.
 constexpr Duration kTraceAfterChange = 100ms;
 constexpr Duration kTraceIfLateBy = 15ms;
@@ -101,30 +102,35 @@ void QueueWatch::run(const std::stop_token& stop) {
 }
 
 // Of the places in use, as the kernel tells of no new tcx program. The others are traced until they are used.
+// Beside an IFB device, their filters matter all the same.
 void QueueWatch::check_next_filters(Instant now, std::uint64_t notices) {
-  Place* next = nullptr;
-  ExitState* state = nullptr;
+  std::vector<std::tuple<bool, Instant, std::size_t>> due;
   for (auto& [index, place] : places_) {
     const bool is_idle = now > place.used_at + kDeviceGap;
     if (is_idle && place.filters == Filters::kNone) place.filters = Filters::kUnknown;
-    if (is_idle && !shared_.exits[index].is_used.get() && place.checked_notices == notices) continue;
-    if (place.filters_due > (next == nullptr ? now : next->filters_due)) continue;
-    next = &place;
-    state = &shared_.exits[index];
+    const bool is_used = !is_idle || shared_.exits[index].is_used.get();
+    if (now >= place.filters_due && (is_used || (has_ifb_ && place.checked_notices != notices)))
+      due.emplace_back(!is_used, place.filters_due, index);
   }
-  if (next == nullptr) return;
-  const bool has_some = std::ranges::any_of(next->exits, has_other_filters);
+  std::ranges::sort(due);
+  due.resize(std::min(due.size(), 1 + places_.size() / kPlacesForEachCheck));
+  for (const std::size_t index : std::views::elements<2>(due))
+    check_filters(now, notices, places_[index], shared_.exits[index]);
+}
+
+void QueueWatch::check_filters(Instant now, std::uint64_t notices, Place& place, ExitState& state) {
+  const bool has_some = std::ranges::any_of(place.exits, has_other_filters);
   // A port traces nothing for a device below it whose filters are unknown.
-  const bool was_untraced = next->filters == Filters::kNone
+  const bool was_untraced = place.filters == Filters::kNone
                                 ? shared_.notices_come == notices
-                                : next->filters == Filters::kUnknown && state->bills_above.get();
-  if (has_some && was_untraced && (state->bills.get() || next->billed_at + kFilterGap >= next->filters_due))
+                                : place.filters == Filters::kUnknown && state.bills_above.get();
+  if (has_some && was_untraced && (state.bills.get() || place.billed_at + kFilterGap >= place.filters_due))
     ++shared_.billing_doubts;
-  next->filters = has_some ? Filters::kSome : Filters::kNone;
-  next->filters_due = now + kFilterGap;
-  next->checked_notices = notices;
-  state->may_divert.update(has_some);
-  state->is_alone.update(!has_some);
+  place.filters = has_some ? Filters::kSome : Filters::kNone;
+  place.filters_due = now + kFilterGap;
+  place.checked_notices = notices;
+  state.may_divert.update(has_some);
+  state.is_alone.update(!has_some);
 }
 
 void QueueWatch::read_devices(Instant now) {

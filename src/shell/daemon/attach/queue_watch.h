@@ -67,6 +67,7 @@ class QueueWatch {
 
   void check_drivers(Instant now);
   void check_next_filters(Instant now, std::uint64_t notices);
+  void check_filters(Instant now, std::uint64_t notices, Place& place, ExitState& state);
   void run(const std::stop_token& stop);
   void read_devices(Instant now);
   void place_exits();
