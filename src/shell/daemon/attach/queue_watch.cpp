@@ -23,7 +23,7 @@ constexpr Duration kGapForEachQdisc = 50us;
 constexpr Duration kDeviceGap = 1s;
 constexpr Duration kFilterGap = 100ms;  // For each device in use, but a look checks only one in so many.
 constexpr std::size_t kPlacesForEachCheck = 16;
-constexpr Duration kTraceTime = 2s;     // After the last sign of delay or loss.
+constexpr Duration kTraceTime = 2s;  // After the last sign of delay or loss.
 constexpr Duration kTraceAfterChange = 100ms;
 constexpr Duration kTraceIfLateBy = 15ms;
 
@@ -50,7 +50,9 @@ bool drops_only_newcomers(std::string_view kind) {
 }
 
 bool has_other_filters(const Exit& exit) {
-  return Hook{exit.device, Hook::Side::kOutgoing}.count_all().value_or(0) > 1;
+  const Hook hook{exit.device, Hook::Side::kOutgoing};
+  const std::size_t count = hook.count_all().value_or(0);
+  return count > 1 || (count == 1 && !hook.own_program());
 }
 
 }  // namespace
@@ -79,6 +81,7 @@ void QueueWatch::run(const std::stop_token& stop) {
       for (auto& [index, place] : places_) {
         if (place.filters == Filters::kNone) place.filters = Filters::kUnknown;
         shared_.exits[index].is_alone.update(false);
+        place.filters_due = std::min(place.filters_due, now);
       }
     }
     const bool has_changed = (changes.ok() && netlink::discard_notices(*changes)) || now >= devices_due;
@@ -102,14 +105,15 @@ void QueueWatch::run(const std::stop_token& stop) {
 }
 
 // Of the places in use, as the kernel tells of no new tcx program. The others are traced until they are used.
-// Beside an IFB device, their filters matter all the same.
+// If any filter redirects, theirs matter all the same.
 void QueueWatch::check_next_filters(Instant now, std::uint64_t notices) {
   std::vector<std::tuple<bool, Instant, std::size_t>> due;
   for (auto& [index, place] : places_) {
     const bool is_idle = now > place.used_at + kDeviceGap;
     if (is_idle && place.filters == Filters::kNone) place.filters = Filters::kUnknown;
     const bool is_used = !is_idle || shared_.exits[index].is_used.get();
-    if (now >= place.filters_due && (is_used || (has_ifb_ && place.checked_notices != notices)))
+    if (now >= place.filters_due &&
+        (is_used || (diversions_.has_redirects && place.checked_notices != notices)))
       due.emplace_back(!is_used, place.filters_due, index);
   }
   std::ranges::sort(due);
@@ -129,14 +133,17 @@ void QueueWatch::check_filters(Instant now, std::uint64_t notices, Place& place,
   place.filters = has_some ? Filters::kSome : Filters::kNone;
   place.filters_due = now + kFilterGap;
   place.checked_notices = notices;
-  state.may_divert.update(has_some);
-  state.is_alone.update(!has_some);
+  state.may_divert.update(has_some && diversions_.has_redirects);
+  state.is_alone.update(!state.may_divert.get());
 }
 
 void QueueWatch::read_devices(Instant now) {
   if (absl::StatusOr<std::vector<Device>> devices = list_devices(); devices.ok())
     devices_ = *std::move(devices);
-  has_ifb_ = std::ranges::count(devices_, "ifb", &Device::kind) > 0;
+  for (const int device : std::exchange(diversions_, list_diversions()).monitors) {
+    if (!diversions_.monitors.contains(device)) wrapped_at(shared_.exits, device).monitor.set(0);
+  }
+  for (const int device : diversions_.monitors) wrapped_at(shared_.exits, device).monitor.update(device);
   check_drivers(now);
   place_exits();
 }
@@ -175,7 +182,7 @@ void QueueWatch::place_exits() {
     const auto own = queues_.find(device.index);
     const bool is_timed = own != queues_.end() && own->second.is_timed;
     const std::uint64_t traits = program_.traits_of(device.index);
-    const bool sends_on = (traits & kInner) != 0 || (has_ifb_ && place.filters == Filters::kSome);
+    const bool sends_on = (traits & kInner) != 0 || wrapped_at(shared_.exits, device.index).may_divert.get();
     Exit exit{device.index, {device.index}};
     if ((traits & kOpaque) != 0 || (is_timed && sends_on)) {
       for (const int other : std::views::keys(queues_)) {
@@ -265,7 +272,7 @@ std::size_t QueueWatch::read_queues() {
 ClassProbes::SlowClasses QueueWatch::slow_classes() const {
   ClassProbes::SlowClasses slow;
   for (const auto& [device, queues] : queues_) {
-    const bool may_divert = has_ifb_ && wrapped_at(shared_.exits, device).may_divert.get();
+    const bool may_divert = wrapped_at(shared_.exits, device).may_divert.get();
     if (!queues.may_drop_later && !may_divert && !queues.in_classes.empty()) slow[device] = queues.in_classes;
   }
   return slow;
@@ -294,6 +301,7 @@ KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& stat
     }
   }
   if (part > 0) place.troubled_at = now;
+  if (part > 0 && place.is_below_port) shared_.traces_below.update(true);
   state.surcharge_bytes.update(static_cast<std::uint32_t>(std::min<double>(bytes, UINT32_MAX)));
   state.surcharge.update(static_cast<std::uint16_t>(part * ExitState::kWhole));
   return {oldest, seconds, std::min(bytes, static_cast<double>(backlog))};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "daemon/attach/class_probes.h"
+#include "daemon/attach/diversions.h"
 #include "daemon/attach/links.h"
 #include "daemon/attach/queue_board.h"
 #include "daemon/attach/queue_surcharge.h"
@@ -84,7 +85,7 @@ class QueueWatch {
   ClassProbes probes_;
   WaitGauge waits_;
   std::vector<Device> devices_;
-  bool has_ifb_ = false;
+  Diversions diversions_;
   Instant started_at_ = local_now();
   Instant looked_at_ = started_at_ - 3s;  // So a backlog from before the start is taken to be old.
   std::map<int, Queues> queues_;          // By device, for those that have any.

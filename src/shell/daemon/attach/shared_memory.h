@@ -136,10 +136,13 @@ struct ExitState {
   Published<bool> explains_drops;      // It has lately billed, so all packets with receipts are traced.
   Published<bool> has_guests;    // A container has sent from the machine's link address, as an ipvlan's does.
   Published<bool> needs_prints;  // Filters have erased the stamps of what comes out of this tunnel.
+  Published<bool>
+      shares_link;  // Somebody has sent by this port from another link address, as a macvlan does.
+  Published<std::uint32_t> monitor;  // This device gets the copies that a filter mirrors. 0 is none.
   Published<bool> has_queue;
   Published<bool> is_timed;                  // Its queue would take a stamp for a time.
   Published<bool> may_divert;                // Other outgoing filters may send its packets to another device.
-  Published<bool> is_alone;                  // It is known to have no other outgoing filters.
+  Published<bool> is_alone;                  // It is known to have no such filters.
   Published<std::uint32_t> surcharge_bytes;  // No cap gives up more in a second.
   std::atomic<std::uint32_t> refusals;       // Traced packets that were not taken, ever.
   Published<std::uint32_t> probed_device;    // See ClassProbes. 0 is none.
@@ -176,7 +179,7 @@ struct Probe {
   std::array<Published<CapId>, 4> caps;  // That it has paid. 0 is none.
 };
 
-// The way from the kernel to one of the daemon's threads. All packets of a flow go to the same thread.
+// The way from the kernel to one of the daemon's threads. All packets of a member go to the same thread.
 struct Detour {
   std::array<std::uint32_t, kTaps> tap_devices;
   alignas(64) std::atomic<std::uint32_t> next_handover;

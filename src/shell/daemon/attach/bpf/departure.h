@@ -202,8 +202,10 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
   const bool may_lose = exit.is_traced.get() || is_watch_behind() || core->departures.get() % kTraceGap == 0;
   const bool is_probed = exit.probed_device.get() == packet->ifindex;
   const bool is_wanted = is_billed_above || exit.explains_drops.get() || is_probed;
-  const bool is_traced = cap != 0 ? may_lose || (only_passes && shared().traces_below.get())
-                                  : may_lose && is_wanted && (!only_passes || exit.may_divert.get());
+  const bool is_traced =
+      cap != 0 ? may_lose || (only_passes && shared().traces_below.get())
+               : may_lose && is_wanted &&
+                     (!only_passes || !has_trait(packet->ifindex, kInner) || exit.may_divert.get());
   if (is_traced && is_probed) try_probe(*packet, paid);
   if (shared().times_waits.get()) EntryTime::put_on(*packet);
   const bool is_heard = cap != 0 || core->trace.goes_below.get();
@@ -212,7 +214,7 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
   if (fate == Fate::kLostBelow) return kDrop;
 
   const bool is_sent = fate == Fate::kTaken && exit.unread_device.get() != packet->ifindex;
-  if (!only_passes || !is_sent) tell_port_above(*core, is_sent);
+  if (!only_passes || !is_sent || !has_trait(packet->ifindex, kInner)) tell_port_above(*core, is_sent);
   if (is_sent) {
     bill(*core, cap, length);
   } else {
@@ -238,7 +240,7 @@ namespace {
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, CapId cap) {
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
   const auto pays = [&](CapId payer) {
-    const bool has_come_in = direction_of(payer) == incoming_end() && payer != cap && !frame.is_billed_above;
+    const bool has_come_in = direction_of(payer) == incoming_end() && payer != cap;
     return pays_surcharge(core, frame, payer, exit, /*is_billed=*/has_come_in);
   };
   if (exit.surcharge.get() != 0 && !(pays(frame.paid.source) && pays(frame.paid.destination))) {

@@ -90,7 +90,9 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   CapState* const state = state_of(cap);
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
-  Detour& detour = wrapped_at(shared().detours, flow * shared().tap_threads >> 16U);
+  // Not by the flow, as NAT may change that between two hooks at which its packets wait.
+  Detour& detour = wrapped_at(shared().detours,
+                              (hash_of(frame.member(toll.direction)) >> 48U) * shared().tap_threads >> 16U);
   const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
   const std::uint32_t hash = lasting_hash(packet);
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;

@@ -22,6 +22,19 @@ extern "C" {
   return 0;
 }
 
+// Nothing would tell whose a packet out of WireGuard is, so a member pays at the port for all that may be
+// such data. While no daemon runs, those pass for the machine's sake, and none is forwarded.
+[[gnu::noinline]] int must_pay_for_wireguard(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr || shared().has_uplinks ||
+      static_cast<WireGuard>(read_wireguard(packet, words)) != WireGuard::kData)
+    return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  if (!is_own(frame.header.destination)) return 0;
+  if (!has_daemon_gone()) return slot_of(frame.header.source) != kNoGroup;
+  shared().unpaid_wireguard_at.update(tick() | 1U);
+  return 0;
+}
+
 // Whether a packet crosses its port unpaid, as it will probably not be forwarded, or not soon.
 [[gnu::noinline]] int may_stay_here(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
@@ -33,16 +46,9 @@ extern "C" {
              !(shared().has_uplinks && is_member(slot_of(frame.header.destination)));
     }
     // The firewall may keep fragments for long, and then let them all go at once.
-    return (packet->pkt_type == kForOtherHost || frame.protocol == kFragment) &&
-           has_trait(packet->ifindex, kOnlyOwnFrames) &&
-           !wrapped_at(shared().exits, packet->ifindex).has_guests.get();
+    return (packet->pkt_type == kForOtherHost || frame.protocol == kFragment) && has_no_guests(*packet);
   }
-  // Nothing would tell whose a packet out of WireGuard is, so a member pays for all of those here.
-  if (shared().has_uplinks || static_cast<WireGuard>(read_wireguard(packet, words)) != WireGuard::kData)
-    return 1;
-  if (!has_daemon_gone()) return slot_of(frame.header.source) == kNoGroup;
-  shared().unpaid_wireguard_at.update(tick() | 1U);
-  return 1;
+  return must_pay_for_wireguard(packet, words) == 0;
 }
 
 [[gnu::noinline]] int pass_unpaid(__sk_buff* packet, FrameWords* words) {
@@ -60,6 +66,7 @@ extern "C" {
   Address& address = frame.member(incoming_end());
   const bool keeps_own = takes_inner != 0 && slot_of(address) != kNoGroup;
   if (!keeps_own && !read_unpaid_address(*packet, address) && !is_own(frame.header.destination)) return kDrop;
+  if (must_pay_for_wireguard(packet, words) != 0) ++shared().billing_doubts;  // It was inside another tunnel.
   return stamp_unpaid(packet, words, static_cast<unsigned>(incoming_end()));
 }
 
@@ -97,8 +104,8 @@ int pass_unless_malformed(CoreMemory& core, Content content) {
 // Most packets are for none of the machine's addresses, and find the daemon running.
 bool is_plainly_forwarded(const Packet& packet, const Frame& frame) {
   const Address& to = frame.header.destination;
-  return !is_multicast(to) && !shared().own_filter.may_hold(to) && packet.pkt_type != kForOtherHost &&
-         frame.protocol != kFragment;
+  return !is_multicast(to) && !stays_on_link(to) && !shared().own_filter.may_hold(to) &&
+         packet.pkt_type != kForOtherHost && frame.protocol != kFragment;
 }
 
 // A packet that a surcharge or a probe may be waiting for must say whose it is.
@@ -119,16 +126,17 @@ int come_in_at_port(Packet& packet) {
     payment.cap = release_of(packet).payer;
     payment.action = take_back(&packet, words_of(frame));
   } else {
+    if (Stamp::on(packet).is(Stamp::kOwn) && has_trait(packet.ifindex, kReenters)) return kGoOn;
     // What is for a guest would meet no outgoing hook.
     if (is_unpaid(packet) && packet.pkt_type == kForHost &&
-        !wrapped_at(shared().exits, packet.ifindex).has_guests.get())
+        !wrapped_at(shared().exits, packet.ifindex).has_guests.get() &&
+        must_pay_for_wireguard(&packet, words_of(frame)) == 0)
       return keep_unpaid(&packet, words_of(frame), /*takes_inner=*/1);
     remove_stamps(packet);
-    if (stays_on_link(frame.header.destination) ||
-        ((!is_plainly_forwarded(packet, frame) || has_daemon_gone()) &&
-         may_stay_here(&packet, words_of(frame)) != 0))
+    if ((!is_plainly_forwarded(packet, frame) || has_daemon_gone()) &&
+        may_stay_here(&packet, words_of(frame)) != 0)
       return pass_unpaid(&packet, words_of(frame));
-    if (is_free(packet, frame, end)) return kGoOn;
+    if (is_neighbour_discovery(packet, frame) && is_free(packet, frame, end)) return kGoOn;
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;

@@ -31,7 +31,10 @@ bool has_returned(const Packet& packet, Frame& frame, bool is_port) {
     if (stamp.is(Stamp::kReceipt)) stamp.read_receipt(frame);
     return frame.is_billed_above;
   }
-  return !wrapped_at(shared().exits, packet.ifindex).is_alone.get() || is_watch_behind() || has_daemon_gone();
+  // Until the daemon has seen a new filter, such a packet pays twice.
+  const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
+  if (is_port && !exit.may_divert.get() && !exit.is_alone.get()) ++shared().billing_doubts;
+  return exit.may_divert.get();
 }
 
 // Behind an uplink, the address after NAT comes before the one on the wire.
@@ -54,7 +57,7 @@ Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
 
 // At an uplink, a member's address pays whoever sends from it, and a tunnel's packet only by its stamp.
 bool is_own_packet(Packet& packet, Frame& frame) {
-  // The machine's own packets can come in again, as at the other end of a veth. Routing would take their
+  // The machine's own packets can come in again, from an IFB device or a veth. Routing would take their
   // socket.
   if (packet.ingress_ifindex != 0 &&
       (packet.sk == nullptr || !is_own(frame.header.source) || !has_trait(packet.ingress_ifindex, kInner)))
@@ -72,6 +75,12 @@ bool is_mirrored(Packet& packet, const Frame& frame) {
          !has_own_link_address(packet, LinkEnd::kSender);
 }
 
+// A monitor's slow queue holds up no member's traffic. What the machine routes there is no copy.
+bool is_for_monitor(Packet& packet) {
+  return wrapped_at(shared().exits, packet.ifindex).monitor.get() == packet.ifindex &&
+         !has_trait(packet.ifindex, kBridged) && !has_own_link_address(packet, LinkEnd::kSender);
+}
+
 Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   const Stamp stamp = Stamp::on(packet);
   if (is_unpaid(packet)) {
@@ -86,9 +95,11 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   }
   if (stamp.is(Stamp::kFromMember))
     return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
-  if (stamp.is(Stamp::kOwn) && frame.is_wrapped && (packet.sk == nullptr || is_own_packet(packet, frame)))
+  if (stamp.is(Stamp::kOwn) && is_own(frame.header.source) &&
+      (packet.sk == nullptr || is_own_packet(packet, frame)))
     return pass_on(packet);
   Stamp::remove_from(packet);
+  if (!is_port && is_for_monitor(packet)) return Step::kPass;
   // Release 0.5.0 gives the machine's own packets a note too.
   if (!stamp.is(Stamp::kReceipt))
     return packet.sk != nullptr && is_own_packet(packet, frame) ? Step::kPass : Step::kDrop;
@@ -96,11 +107,11 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   return Step::kDepart;
 }
 
-// Below a tunnel, only a stamp tells the machine's own packets without a socket from forwarded ones. The
-// copies for several far ends have none. TCP keeps the times by which it paces.
+// Past a tunnel or a veth, only a stamp tells the machine's own packets without a socket from forwarded ones.
+// The copies for several far ends have none. TCP keeps the times by which it paces.
 Step pass_own(Packet& packet) {
   const bool needs_stamp = (packet.sk == nullptr || delivery_time(packet) == 0) &&
-                           has_trait(packet.ifindex, kWraps) && passes_stamps(packet);
+                           has_trait(packet.ifindex, kWraps | kReenters) && passes_stamps(packet);
   return !needs_stamp || Stamp::of_own().put_on(packet) ? Step::kPass : Step::kDrop;
 }
 
@@ -114,6 +125,7 @@ extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* 
       if (!has_trait(packet.ifindex, kInner) && Stamp::on(packet).exists()) Stamp::remove_from(packet);
       return Step::kPass;
     }
+    if (is_port != 0 && packet.ingress_ifindex == 0) note_link_sender(packet);
     if (is_ip == 0) {
       remove_stamps(packet);
       if (packet.ingress_ifindex == 0) return pass_own(packet);
@@ -150,8 +162,8 @@ template <bool kIsPort>
   const bool acts_as_port =
       kIsPort || (has_trait(packet.ifindex, kUnderPort) && is_routed_under_port(&packet) != 0);
   const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
-  if (!acts_as_port && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, kMayHideMember))
-    return kGoOn;
+  const unsigned watched = packet.ingress_ifindex == 0 ? kMayHideMember | kReenters : kMayHideMember;
+  if (!acts_as_port && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, watched)) return kGoOn;
   if (!kIsPort && shared().is_retired.get()) return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;

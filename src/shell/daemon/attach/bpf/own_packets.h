@@ -38,6 +38,18 @@ extern "C" [[gnu::noinline]] int may_have_new_address(__sk_buff* packet, unsigne
          (address != 0 && place_of_own(address).get() == address);
 }
 
+// Whether all that comes in at this port is for the machine, which can forward it only by an outgoing hook.
+[[nodiscard]] inline bool has_no_guests(const Packet& packet) {
+  const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
+  return !exit.has_guests.get() && !exit.shares_link.get() && has_trait(packet.ifindex, kOnlyOwnFrames);
+}
+
+// A new macvlan shows by its answers to ARP before the daemon finds it.
+inline void note_link_sender(Packet& packet) {
+  if (has_no_guests(packet) && !has_own_link_address(packet, LinkEnd::kSender))
+    wrapped_at(shared().exits, packet.ifindex).shares_link.set(true);
+}
+
 // Whether one of the machine's tunnels may have made it.
 [[nodiscard]] inline bool may_be_tunnel(const Frame& frame) {
   constexpr unsigned kIcmp = 1;
@@ -50,22 +62,22 @@ extern "C" [[gnu::noinline]] int may_have_new_address(__sk_buff* packet, unsigne
 enum class WireGuard : std::uint8_t { kNone, kControl, kData };
 
 // Each of its messages begins with a type from 1 to 4, and three zeros. The last type has a packet inside,
-// unless it only keeps the way open.
+// unless it only keeps the way open. What does not show all its types may be data too.
 extern "C" [[gnu::noinline]] int read_wireguard(__sk_buff* packet, FrameWords* words) {
   constexpr unsigned kData = 4;
   constexpr unsigned kEmptyBytes = 32;
   if (words == nullptr || !shared().has_wireguard.get()) return static_cast<int>(WireGuard::kNone);
   const auto& frame = reinterpret_cast<Frame&>(*words);
-  // Only the first of a datagram's fragments shows its type.
-  const bool is_fragment = frame.protocol == kFragment;
-  const unsigned skipped = is_fragment && frame.header.source.family == Family::kIpv6 ? 8 : 0;
-  const std::uint32_t headers = frame.ip_header_bytes + skipped + octets::kUdpHeaderBytes;
+  const bool is_ipv6 = frame.header.source.family == Family::kIpv6;
+  const bool hides_type = frame.protocol == kFragment || (is_ipv6 && is_ipv6_option(frame.protocol)) ||
+                          (frame.protocol == octets::kUdp && frame.segments > 1);
+  if (hides_type && !is_multicast(frame.header.destination)) return static_cast<int>(WireGuard::kData);
+  const std::uint32_t headers = frame.ip_header_bytes + octets::kUdpHeaderBytes;
   std::uint32_t type = 0;
-  if (frame.protocol == octets::kUdp || is_fragment)
-    std::ignore = load(*packet, frame.ip_offset + headers, type);
+  if (frame.protocol == octets::kUdp) std::ignore = load(*packet, frame.ip_offset + headers, type);
   type = le32toh(type);
   if (type == 0 || type > kData) return static_cast<int>(WireGuard::kNone);
-  const bool has_data = type == kData && (is_fragment || frame.header.length > headers + kEmptyBytes);
+  const bool has_data = type == kData && frame.header.length > headers + kEmptyBytes;
   return static_cast<int>(has_data ? WireGuard::kData : WireGuard::kControl);
 }
 

@@ -55,7 +55,7 @@ class Stamp {
     kFromMember,
     // It is forwarded, and the stamp has the caps that it has paid, for the surcharge of any queue ahead.
     kReceipt,
-    kOwn,      // The machine has sent it into a tunnel, where it may lose its socket.
+    kOwn,      // The machine has sent it into a tunnel or a veth, where it may lose its socket.
     kRelease,  // It is on its way back from the daemon, and the stamp names its Release.
   };
 
