@@ -110,11 +110,11 @@ class Verdicts : public ::testing::Test {
     shared_.has_uplinks = false;
     shared_.gives_receipts.set(false);
     shared_.stray_device = 0;
-    for (const std::uint32_t device : devices) program->forget(static_cast<int>(device));
+    for (const std::uint32_t device : devices) program->forget({static_cast<int>(device)});
   }
 
   static void describe(std::size_t device, std::uint64_t traits, std::uint64_t link_address = 1) {
-    ASSERT_TRUE(program->describe(static_cast<int>(devices[device]), {link_address, traits}).ok());
+    ASSERT_TRUE(program->describe({static_cast<int>(devices[device])}, {link_address, traits}).ok());
   }
 
   // The programs heed the real clock, so a run counts only if this thread was not held up in it.

@@ -301,7 +301,6 @@ KernelQueue QueueWatch::set_surcharge(Instant now, Place& place, ExitState& stat
     }
   }
   if (part > 0) place.troubled_at = now;
-  if (part > 0 && place.is_below_port) shared_.traces_below.update(true);
   state.surcharge_bytes.update(static_cast<std::uint32_t>(std::min<double>(bytes, UINT32_MAX)));
   state.surcharge.update(static_cast<std::uint16_t>(part * ExitState::kWhole));
   return {oldest, seconds, std::min(bytes, static_cast<double>(backlog))};

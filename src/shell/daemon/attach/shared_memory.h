@@ -345,7 +345,7 @@ struct SharedMemory {
   std::atomic<std::uint64_t> billing_doubts;          // As in ServerCounters.
 
   std::array<Surcharged, 65'536> surcharged;                      // By cap. Some may share one.
-  std::array<Published<Instant>, 65'536> neighbours_spent_until;  // The same. See bpf/neighbours.h.
+  std::array<Published<Instant>, 65'536> allowances_spent_until;  // The same. See bpf/allowance.h.
   std::array<Probe, kProbes> probes;  // By the packet's `tc_index`. The first is not used.
   // A hash of a probe's packet, whose low bits are replaced by the probe's index. By the high bits. 0 is
   // none.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "daemon/attach/bpf/neighbours.h"
+#include "daemon/attach/bpf/allowance.h"
 
 // A bridge may flood a packet, and a router copy a multicast one. Its copies share the fate of the first,
 // which alone pays and is billed.

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "daemon/attach/bpf/allowance.h"
 #include "daemon/attach/bpf/entry_time.h"
-#include "daemon/attach/bpf/policing.h"
 #include "daemon/attach/bpf/probes.h"
 
 // The last step at an outgoing hook: a packet that has paid goes into its device's queue. It pays any
@@ -83,8 +83,7 @@ extern "C" {
   return 0;
 }
 
-// Whether a packet that has just paid on its way in is dropped for that, before it is billed.
-[[gnu::noinline]] int forfeits(unsigned cap, unsigned length) {
+[[gnu::noinline]] int take_forfeit(unsigned cap, unsigned length) {
   Surcharged& given = wrapped_at(shared().surcharged, cap);
   CoreMemory* const core = this_core();
   if (core == nullptr || given.forfeit.load() <= 0 || given.cap.get() != cap ||
@@ -108,7 +107,8 @@ namespace {
   if (passes(verdict)) return true;
   if (verdict == Verdict::kHold) {
     const bool is_small = bytes <= (frame.segments == 1 ? 2 * frame.header.length : least_cap(cap) / 200);
-    if (is_small && try_owe(cap, bytes)) return true;
+    if ((is_small && try_owe(cap, bytes)) || take_allowance(cap, bytes, kSparedForNeighbours.count()) != 0)
+      return true;
     if (!is_billed) count_unsent(core, cap, frame.header.length);
   }
   if (is_billed) put_off_surcharge(cap, frame.header.length, bytes, exit.surcharge_bytes.get());
@@ -119,6 +119,14 @@ namespace {
 bool is_watch_behind() {
   return shared().notices_watched.load() != shared().notices_come.load() ||
          shared().turned_at.load() > shared().watched_until.load();
+}
+
+// A packet that a surcharge or a probe may be waiting for must say whose it is.
+bool needs_receipt() { return shared().gives_receipts.get() || is_watch_behind(); }
+
+// Whether a packet that has just paid is dropped, before it is billed, for an earlier one's surcharge.
+bool forfeits(CapId cap, std::uint32_t length) {
+  return cap != 0 && needs_receipt() && take_forfeit(cap, length) != 0;
 }
 
 // Frees a packet whose copy has gone in its place. Its sender must hear of no loss, or it would give up the
@@ -146,11 +154,6 @@ Fate trace(Packet& packet, CoreMemory& core, bool goes_below) {
   if (result == kCongested) ++shared().billing_doubts;
   if (goes_below && trace.is_lost_below.get() && !trace.is_taken_below.get()) return Fate::kLostBelow;
   return result == 0 ? Fate::kTaken : Fate::kRefused;
-}
-
-void tell_port_above(CoreMemory& core, bool is_taken) {
-  if (core.trace.goes_below.get())
-    (is_taken ? core.trace.is_taken_below : core.trace.is_lost_below).set(true);
 }
 
 // Whether its packets may meet the outgoing hook of another device, and can carry a stamp there.
@@ -214,7 +217,8 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
   if (fate == Fate::kLostBelow) return kDrop;
 
   const bool is_sent = fate == Fate::kTaken && exit.unread_device.get() != packet->ifindex;
-  if (!only_passes || !is_sent || !has_trait(packet->ifindex, kInner)) tell_port_above(*core, is_sent);
+  if (core->trace.goes_below.get() && !(is_sent && only_passes && has_trait(packet->ifindex, kInner)))
+    (is_sent ? core->trace.is_taken_below : core->trace.is_lost_below).set(true);
   if (is_sent) {
     bill(*core, cap, length);
   } else {
@@ -240,14 +244,11 @@ namespace {
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, CapId cap) {
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
   const auto pays = [&](CapId payer) {
-    const bool has_come_in = direction_of(payer) == incoming_end() && payer != cap;
-    return pays_surcharge(core, frame, payer, exit, /*is_billed=*/has_come_in);
+    return pays_surcharge(core, frame, payer, exit, /*is_billed=*/payer != cap);
   };
-  if (exit.surcharge.get() != 0 && !(pays(frame.paid.source) && pays(frame.paid.destination))) {
-    if (cap == 0 && frame.is_billed_above && !core.trace.goes_below.get()) ++shared().billing_doubts;
-    tell_port_above(core, /*is_taken=*/false);
+  if (forfeits(cap, frame.header.length) ||
+      (exit.surcharge.get() != 0 && !(pays(frame.paid.source) && pays(frame.paid.destination))))
     return kDrop;
-  }
   const bool sends_down = passes_stamps(packet);
   if (sends_down && (!frame.paid.empty() || frame.is_wrapped || must_vouch(packet))) {
     frame.is_billed_above |= cap != 0;

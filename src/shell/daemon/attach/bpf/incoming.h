@@ -1,8 +1,8 @@
 #pragma once
 
+#include "daemon/attach/bpf/allowance.h"
 #include "daemon/attach/bpf/departure.h"
 #include "daemon/attach/bpf/inner_prints.h"
-#include "daemon/attach/bpf/neighbours.h"
 #include "daemon/attach/bpf/shortcuts.h"
 
 // What the programs do with a packet that comes in.
@@ -108,9 +108,6 @@ bool is_plainly_forwarded(const Packet& packet, const Frame& frame) {
          packet.pkt_type != kForOtherHost && frame.protocol != kFragment;
 }
 
-// A packet that a surcharge or a probe may be waiting for must say whose it is.
-bool needs_receipt() { return shared().gives_receipts.get() || is_watch_behind(); }
-
 int come_in_at_port(Packet& packet) {
   if (has_stray_tag(packet) && remove_stray_tag(&packet) == 0) return kDrop;
   if (is_bound_for_exit(packet)) return send_to_exit(packet);
@@ -140,12 +137,10 @@ int come_in_at_port(Packet& packet) {
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
-  const bool is_guarded = needs_receipt();
-  if (shared().has_closed_bills.get() || (is_guarded && forfeits(payment.cap, frame.header.length) != 0))
-    return kDrop;
+  if (shared().has_closed_bills.get() || forfeits(payment.cap, frame.header.length)) return kDrop;
   bill(*core, payment.cap, frame.header.length);
   if (payment.cap != kUnpagedCap) frame.paid.at(end) = payment.cap;
-  return is_guarded ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
+  return needs_receipt() ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
 }
 
 int come_in_at_side(Packet& packet) {

@@ -14,6 +14,12 @@ enum class Step : std::uint8_t {
   kCollect,  // It has crossed a port unpaid. The Frame now has the address that pays for that.
 };
 
+struct alignas(8) Dues {
+  Step step;
+  bool owes_port = false;  // The end that pays on the way out of a port has yet to.
+  CapId cap = 0;           // That it has paid at the daemon, and that this hook is to bill.
+};
+
 namespace {
 
 // Leaves the packet's stamp to a later hook, if it can meet one.
@@ -115,103 +121,116 @@ Step pass_own(Packet& packet) {
   return !needs_stamp || Stamp::of_own().put_on(packet) ? Step::kPass : Step::kDrop;
 }
 
-}  // namespace
-
-// For any packet but the usual one, which is IP, has no stamp and has come in at some device. Returns a Step.
-extern "C" [[gnu::noinline]] int judge_outgoing(__sk_buff* context, FrameWords* words, int is_ip,
-                                                int is_port) {
-  const auto judge = [&](Packet& packet, Frame& frame) {
-    if (has_returned(packet, frame, is_port != 0)) {
-      if (!has_trait(packet.ifindex, kInner) && Stamp::on(packet).exists()) Stamp::remove_from(packet);
-      return Step::kPass;
-    }
-    if (is_port != 0 && packet.ingress_ifindex == 0) note_link_sender(packet);
-    if (is_ip == 0) {
-      remove_stamps(packet);
-      if (packet.ingress_ifindex == 0) return pass_own(packet);
-      return has_trait(packet.ifindex, kWraps) ? Step::kDepart : Step::kPass;
-    }
-    frame.is_wrapped = packet.ingress_ifindex == 0 && is_own(frame.header.source);
-    if (Stamp::on(packet).exists() || ShortStamp::is_on(packet))
-      return judge_stamped(packet, frame, is_port != 0);
-    if (is_own_packet(packet, frame)) return pass_own(packet);
-    return Step::kDepart;
-  };
-  return static_cast<int>(words == nullptr ? Step::kDrop : judge(*context, reinterpret_cast<Frame&>(*words)));
+Step judge(Packet& packet, Frame& frame, bool is_ip, bool is_port) {
+  if (has_returned(packet, frame, is_port)) {
+    if (!has_trait(packet.ifindex, kInner) && Stamp::on(packet).exists()) Stamp::remove_from(packet);
+    return Step::kPass;
+  }
+  if (is_port && packet.ingress_ifindex == 0) note_link_sender(packet);
+  if (!is_ip) {
+    remove_stamps(packet);
+    if (packet.ingress_ifindex == 0) return pass_own(packet);
+    return has_trait(packet.ifindex, kWraps) ? Step::kDepart : Step::kPass;
+  }
+  frame.is_wrapped = packet.ingress_ifindex == 0 && is_own(frame.header.source);
+  if (has_stamps(packet)) return judge_stamped(packet, frame, is_port);
+  return is_own_packet(packet, frame) ? pass_own(packet) : Step::kDepart;
 }
 
-// Gives a packet that is back from the daemon what it had when it left, and what it has paid there.
-extern "C" [[gnu::noinline]] int take_back_outgoing(__sk_buff* packet, FrameWords* words) {
-  if (words == nullptr) return kDrop;
-  auto& frame = reinterpret_cast<Frame&>(*words);
-  const Release& release = release_of(*packet);
+// Gives a packet that is back from the daemon what it had when it left, and what it has paid there. With
+// br_netfilter, a bridge itself passes on a frame that NAT turns back, past its own hooks.
+Dues dues_after_release(Packet& packet, Frame& frame, bool is_port) {
+  const Release& release = release_of(packet);
   const Direction end = release.origin.toll.direction;
+  const CapId payer = release.payer;
   frame.paid = release.origin.paid;
-  if (release.payer != kUnpagedCap) frame.paid.at(end) = release.payer != 0 ? release.payer : release.cap;
+  if (payer != kUnpagedCap) frame.paid.at(end) = payer != 0 ? payer : release.cap;
   // The mark of congestion goes by the packet's own header.
   const Address member = end == Direction::kEgress ? release.origin.source : release.origin.destination;
-  const int action = take_back(packet, words);
+  if (take_back(&packet, words_of(frame)) != kGoOn) return {Step::kDrop};
   frame.member(end) = member;
-  return action;
+  return {Step::kDepart, end == incoming_end() && (is_port || has_trait(packet.ifindex, kBelowFirewall)),
+          payer};
+}
+
+}  // namespace
+
+// These two are for any packet but the usual one at a port: see is_usual(). The first returns a Step.
+extern "C" {
+[[gnu::noinline]] int judge_outgoing(__sk_buff* packet, FrameWords* words, int is_ip, int is_port) {
+  if (words == nullptr) return static_cast<int>(Step::kDrop);
+  return static_cast<int>(judge(*packet, reinterpret_cast<Frame&>(*words), is_ip != 0, is_port != 0));
+}
+
+[[gnu::noinline]] unsigned long find_dues(__sk_buff* packet, FrameWords* words, int is_ip, int is_port,
+                                          int is_under_port) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return std::bit_cast<unsigned long>(Dues{Step::kDrop});
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  if (is_released(*packet))
+    return std::bit_cast<unsigned long>(dues_after_release(*packet, frame, (is_port | is_under_port) != 0));
+  Dues dues{static_cast<Step>(judge_outgoing(packet, words, is_ip, is_port))};
+  if (dues.step == Step::kDrop) core->overflowed_packets.add(1);
+  if (is_ip == 0) return std::bit_cast<unsigned long>(dues);
+
+  const bool has_paid = frame.paid.at(opposite(incoming_end())) != 0;
+  if (is_port != 0) {
+    dues.owes_port = !(has_paid && frame.is_wrapped && frame.is_billed_above);  // A tunnel may be a port too.
+  } else {
+    dues.owes_port =
+        !has_paid &&
+        (is_under_port != 0 || (dues.step == Step::kCollect && has_trait(packet->ifindex, kBelowFirewall)));
+    if (dues.step != Step::kPass && frame.link_bytes == 0 && has_trait(packet->ifindex, kMayHideMember))
+      look_for_stray(packet, words, static_cast<unsigned>(Direction::kIngress));
+  }
+  return std::bit_cast<unsigned long>(dues);
+}
 }
 
 namespace {
 
+// Whether an IP packet has plainly been forwarded, and nothing else is known of it.
+bool is_usual(const Packet& packet, const Frame& frame) {
+  const std::uint32_t from = packet.ingress_ifindex;
+  return from != 0 && !has_stamps(packet) && !has_trait(from, kReturns) &&
+         (packet.sk == nullptr || !shared().own_filter.may_hold(frame.header.source));
+}
+
+// Of the packets without a stamp, a side device looks at none but on a few kinds of device.
+bool concerns_side(const Packet& packet) {
+  const unsigned watched = packet.ingress_ifindex == 0 ? kMayHideMember | kReenters : kMayHideMember;
+  return has_stamps(packet) || must_vouch(packet) || has_trait(packet.ifindex, watched);
+}
+
 template <bool kIsPort>
 [[gnu::always_inline]] int go_out(Packet& packet) {
-  const bool acts_as_port =
-      kIsPort || (has_trait(packet.ifindex, kUnderPort) && is_routed_under_port(&packet) != 0);
-  const bool has_stamp = Stamp::on(packet).exists() || ShortStamp::is_on(packet);
-  const unsigned watched = packet.ingress_ifindex == 0 ? kMayHideMember | kReenters : kMayHideMember;
-  if (!acts_as_port && !has_stamp && !must_vouch(packet) && !has_trait(packet.ifindex, watched)) return kGoOn;
-  if (!kIsPort && shared().is_retired.get()) return kGoOn;
+  const bool is_under_port =
+      !kIsPort && has_trait(packet.ifindex, kUnderPort) && is_routed_under_port(&packet) != 0;
+  if (!kIsPort && ((!is_under_port && !concerns_side(packet)) || shared().is_retired.get())) return kGoOn;
   CoreMemory* const core = this_core();
   if (core == nullptr) return kDrop;
   if (core->trace.device.get() == packet.ifindex) return kGoOn;
   Frame& frame = new_frame(*core);
   const Content content = read(packet, frame);
-  if (content == Content::kMalformed && (kIsPort || has_stamp)) return pass_unless_malformed(*core, content);
+  if (content == Content::kMalformed && (kIsPort || has_stamps(packet)))
+    return pass_unless_malformed(*core, content);
 
-  const Direction end = opposite(incoming_end());
-  bool owes_port = acts_as_port && content == Content::kIp;
-  CapId cap = 0;  // That it has paid last at this hook.
-  if (is_released(packet)) {
-    cap = release_of(packet).payer;
-    // With br_netfilter, a bridge itself passes on a frame that NAT turns back, past its own hooks.
-    owes_port = (acts_as_port || has_trait(packet.ifindex, kBelowFirewall)) && content == Content::kIp &&
-                release_of(packet).origin.toll.direction != end;
-    if (take_back_outgoing(&packet, words_of(frame)) != kGoOn) return kDrop;
-  } else if (!owes_port || has_stamp || packet.ingress_ifindex == 0 ||
-             has_trait(packet.ingress_ifindex, kReturns) ||
-             (packet.sk != nullptr && shared().own_filter.may_hold(frame.header.source))) {
-    const auto step =
-        static_cast<Step>(judge_outgoing(&packet, words_of(frame), content == Content::kIp, kIsPort));
-    if (step == Step::kPass) return kGoOn;
-    if (step == Step::kDrop) {
-      core->overflowed_packets.add(1);
-      return kDrop;
-    }
-    if (step == Step::kCollect) {
-      owes_port |= !kIsPort && has_trait(packet.ifindex, kBelowFirewall);
-      const Payment payment = pay_once(packet, *core, frame, opposite(end));
-      if (payment.action != kGoOn) return payment.action;
-      cap = payment.cap;
-      if (cap != 0 && needs_receipt() && forfeits(cap, frame.header.length) != 0) return kDrop;
-    }
-    if (!kIsPort && content == Content::kIp && frame.link_bytes == 0 &&
-        has_trait(packet.ifindex, kMayHideMember))
-      look_for_stray(&packet, words_of(frame), static_cast<unsigned>(Direction::kIngress));
-    // It has crossed a tunnel that is a port too.
-    if (frame.is_wrapped && frame.is_billed_above && frame.paid.at(end) != 0) owes_port = false;
-  }
-  if (owes_port && (kIsPort || frame.paid.at(end) == 0)) {
-    bill(*core, cap, frame.header.length);
+  const bool is_ip = content == Content::kIp;
+  Dues dues{Step::kDepart, /*owes_port=*/true};
+  if (!kIsPort || !is_ip || !is_usual(packet, frame))
+    dues = std::bit_cast<Dues>(find_dues(&packet, words_of(frame), is_ip, kIsPort, is_under_port));
+  if (dues.step == Step::kPass) return kGoOn;
+  if (dues.step == Step::kDrop) return kDrop;
+
+  Payment payment{kGoOn, dues.cap};
+  if (dues.step == Step::kCollect) payment = pay_once(packet, *core, frame, incoming_end());
+  if (payment.action == kGoOn && dues.owes_port) {
+    if (forfeits(payment.cap, frame.header.length)) return kDrop;
+    bill(*core, payment.cap, frame.header.length);
     frame.is_billed_above = false;
-    const Payment payment = pay_once(packet, *core, frame, end);
-    if (payment.action != kGoOn) return payment.action;
-    cap = payment.cap;
+    payment = pay_once(packet, *core, frame, opposite(incoming_end()));
   }
-  return depart(packet, *core, frame, cap);
+  return payment.action == kGoOn ? depart(packet, *core, frame, payment.cap) : payment.action;
 }
 
 // As stop_incoming(), on any device.

@@ -229,6 +229,10 @@ extern "C" {
                                   : ShortStamp::read_address(packet, address);
 }
 
+[[nodiscard]] inline bool has_stamps(const Packet& packet) {
+  return Stamp::on(packet).exists() || ShortStamp::is_on(packet);
+}
+
 inline void remove_stamps(Packet& packet) {
   if (Stamp::on(packet).exists()) Stamp::remove_from(packet);
   ShortStamp::remove_from(packet);
