@@ -143,5 +143,15 @@ TEST(PortTable, RefusesOpenVswitchsUserspaceDatapath) {
   EXPECT_THAT(flaws_of({"guest veth far attach", "ovs-netdev tun"}), HasSubstr("userspace datapath"));
 }
 
+TEST(PortTable, AMemberThatGetsRoundClosesOnlyAnUnlistedGuestsTap) {
+  const Layout guests =
+      made_up_layout({"vnet0 tun in br0", "box veth far in br0", "tap0 tun in br0 attach", "br0 bridge"});
+  EXPECT_EQ(flaw_of_stray(guests, 1).closed, DeviceSet{1});
+  EXPECT_EQ(flaw_of_stray(guests, 2).closed, DeviceSet());
+  const Flaw flaw = flaw_of_stray(made_up_layout({"tap0 tun in br0", "br0 bridge attach"}), 1);
+  EXPECT_THAT(flaw.text, HasSubstr("across the bridge br0"));
+  EXPECT_EQ(flaw.closed, DeviceSet());
+}
+
 }  // namespace
 }  // namespace tidegate::attach

@@ -62,6 +62,7 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
     host.node().set_can_send(attachment.can_forward() && std::ranges::all_of(ports, &TapPort::is_whole));
+    if (const Duration past = attachment.take_unmarked_past(); past > 0s) host.monitor().doubt_bill(past);
     host.drive();
     kernel.turn(rule_out_pause);
     table.turn();

@@ -144,30 +144,38 @@ bool Attachment::has_been_open() const {
   });
 }
 
+// For something that has got round a port since the last look. If this thread has been held up, that may be
+// seconds ago. A past second cannot be marked, so as many later ones are, and the last interval if need be.
+void Attachment::mark_gap() {
+  ++program_.shared->billing_doubts;
+  const Instant now = local_now();
+  if (!has_begun_ || now < looked_at_ + 1s) return;
+  marks_until_ = std::max(marks_until_, now + (now - looked_at_));
+  unmarked_past_ = now - looked_at_;
+}
+
 // Returns the devices to close.
 DeviceSet Attachment::find_ways_round(Faults& faults) {
   DeviceSet closed = former_ports_;
   leaks_ = false;
-  for (Flaw& flaw : find_flaws(layout_)) {
+  const auto take = [&](Flaw flaw) {
     faults.push_back((flaw.closed.empty() ? "bills have gaps: " : "a device is closed: ") + flaw.text);
-    leaks_ |= flaw.closed.empty();
     closed.merge(flaw.closed);
+  };
+  for (const Flaw& flaw : find_flaws(layout_)) {
+    take(flaw);
+    leaks_ |= flaw.closed.empty();
     watch_.doubt_routes();
   }
-  // A guest's TAP leads to nothing else. Any other device may be a link to another router.
-  const auto is_guests = [this](int index) {
-    return layout_[index].kind == "tun" && layout_[index].master != 0;
-  };
   std::erase_if(strays_, [&](const auto& stray) {
-    return layout_[stray.first].index == 0 || layout_.ports.contains(stray.first) ||
-           (!is_guests(stray.first) && local_now() > stray.second + kStrayMemory);
+    const auto& [index, last_used] = stray;
+    const Flaw flaw = flaw_of_stray(layout_, index);
+    const bool is_over = layout_[index].index == 0 || layout_.ports.contains(index) ||
+                         (flaw.closed.empty() && local_now() > last_used + kStrayMemory);
+    if (!is_over) take(flaw);
+    return is_over;
   });
-  for (const auto& [index, last_used] : strays_) {
-    faults.push_back(fmt::format("{}: a member is behind {}, which is no port: name it in `attach`",
-                                 is_guests(index) ? "a device is closed" : "bills have gaps",
-                                 layout_[index].name));
-    if (is_guests(index)) closed.insert(index);
-  }
+  if (leaks_) mark_gap();
   for (const std::string& name : awaited_)
     faults.push_back(fmt::format("`{}` names {}, which has not come yet", list_.setting(), name));
   return closed;
@@ -186,7 +194,7 @@ absl::Status Attachment::publish_facts() {
     // Packets have passed for nothing since the change that this follows.
     const std::uint64_t before = known == published_.end() ? present.traits : known->second.traits;
     if ((before & ~present.traits & kOnlyOwnFrames) != 0 || (~before & present.traits & kUnderPort) != 0)
-      ++program_.shared->billing_doubts;
+      mark_gap();
     published_[place] = present;
   }
   return absl::OkStatus();
@@ -206,13 +214,12 @@ absl::Status Attachment::keep_first(const Hook& hook, Duty duty) {
   TIDEGATE_TRY(hook.attach(code, code_for(Duty::kClosed, hook.side)));
   const auto before = placed_.find(hook.device);
   if (before == placed_.end()) {
-    if (has_begun_ && duty == Duty::kPort && has_passed_barrier(layout_, device))
-      ++program_.shared->billing_doubts;
+    if (has_begun_ && duty == Duty::kPort && has_passed_barrier(layout_, device)) mark_gap();
     return absl::OkStatus();
   }
   if (before->second == duty)
     spdlog::warn("{}: the program had been removed, or another put in front: it is first again", device.name);
-  if (before->second == duty || before->second == Duty::kSide) ++program_.shared->billing_doubts;
+  if (before->second == duty || before->second == Duty::kSide) mark_gap();
   return absl::OkStatus();
 }
 
@@ -317,7 +324,7 @@ bool Attachment::is_still_first() {
 bool Attachment::has_new_stray() {
   const auto device = static_cast<int>(program_.shared->stray_device.exchange(0));
   if (device == 0) return false;
-  ++program_.shared->billing_doubts;
+  mark_gap();
   return strays_.insert_or_assign(device, local_now()).second;
 }
 
@@ -331,7 +338,7 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
   const timespec patience = to_timespec(kCheckGap);
   Instant check_due = local_now() + gap;
   for (const Instant end = local_now() + kFullCheckGap; !stop.stop_requested() && local_now() < end;) {
-    if (leaks_) ++program_.shared->billing_doubts;
+    if (leaks_ || local_now() < marks_until_) ++program_.shared->billing_doubts;
     const int ready = ppoll(inputs.data(), inputs.size(), &patience, nullptr);
     const bool has_route_changed = inputs.front().revents != 0;
     if (has_new_stray() || ready > (has_route_changed ? 1 : 0) ||
@@ -339,6 +346,7 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
       return;
     if (local_now() < check_due) continue;
     if (is_whole_ && !is_still_first()) return;
+    looked_at_ = check_due;
     check_due = local_now() + gap;
   }
 }
@@ -347,8 +355,10 @@ void Attachment::follow_changes(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "devices");
   for (; !stop.stop_requested(); wait_for_change(stop)) {
     Faults faults;
+    const Instant start = local_now();
     const absl::Status status = attach_all(faults);
     if (!status.ok()) faults.insert(faults.begin(), message_of(status));
+    looked_at_ = start;
     faults_.set(std::move(faults));
     earlier_.retire();
     if (!has_begun_) unpin_unused();

@@ -41,11 +41,14 @@ class Attachment {
   // program would otherwise pass the barrier, and so would a tunnel over any port that came back.
   [[nodiscard]] absl::Status shut();
 
-  // Whether it has tried every device once. Any thread may call these three.
+  // Whether it has tried every device once. Any thread may call these four.
   [[nodiscard]] bool has_begun() const { return has_begun_; }
 
   // Whether the programs are on the devices, and a port has a link or may yet come.
   [[nodiscard]] bool can_forward() const { return can_forward_; }
+
+  // How far back a gap reaches that it has only now found. Mostly zero.
+  [[nodiscard]] Duration take_unmarked_past() { return unmarked_past_.exchange(0s); }
 
   [[nodiscard]] FaultReport& faults() { return faults_; }
 
@@ -57,6 +60,7 @@ class Attachment {
   [[nodiscard]] absl::Status read_layout();
   [[nodiscard]] absl::Status check_names(const EarlierBarrier& earlier, bool has_predecessor) const;
   [[nodiscard]] absl::Status try_out_hooks(bool of_ports_only) const;
+  void mark_gap();
   void keep_former_ports_closed();
   [[nodiscard]] DeviceSet find_ways_round(Faults& faults);
   [[nodiscard]] absl::Status publish_facts();
@@ -87,6 +91,9 @@ class Attachment {
   DeviceSet former_ports_;
   std::map<int, Instant> strays_;     // The devices that are no ports, and when a member last used them.
   std::vector<std::string> awaited_;  // The names that no device has had since the start.
+  Instant looked_at_ = kLongAgo;
+  Instant marks_until_ = kLongAgo;
+  std::atomic<Duration> unmarked_past_{};
   int checked_device_ = 0;
   bool is_whole_ = false;  // The programs are on every device.
   bool leaks_ = false;     // A way round a port is open.

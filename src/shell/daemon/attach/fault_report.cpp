@@ -8,6 +8,7 @@
 namespace tidegate::attach {
 
 void FaultReport::set(std::vector<std::string> faults) {
+  faults.erase(std::ranges::unique(faults).begin(), faults.end());
   if (faults == faults_) return;
   for (const std::string& fault : faults) {
     if (std::ranges::count(faults_, fault) == 0) spdlog::error("{}", fault);

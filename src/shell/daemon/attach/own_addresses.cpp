@@ -46,9 +46,12 @@ absl::StatusOr<std::vector<DeviceAddress>> list_device_addresses() {
     if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return;
     // With a local address, the other is the peer's.
     const std::string_view local = find_attribute(attributes, IFA_LOCAL);
-    const std::string_view bytes = local.empty() ? find_attribute(attributes, IFA_ADDRESS) : local;
-    addresses.push_back({static_cast<int>(header.ifa_index), prefix_of(header.ifa_family, bytes, 0).base,
-                         header.ifa_scope == RT_SCOPE_LINK});
+    Prefix subnet =
+        prefix_of(header.ifa_family, find_attribute(attributes, IFA_ADDRESS), header.ifa_prefixlen);
+    const Address address = local.empty() ? subnet.base : prefix_of(header.ifa_family, local, 0).base;
+    subnet.base = Address::of(address.family, subnet.base.value() & ~subnet.host_mask());
+    addresses.push_back(
+        {static_cast<int>(header.ifa_index), address, subnet, header.ifa_scope == RT_SCOPE_LINK});
   };
   TIDEGATE_TRY(netlink::list(RTM_GETADDR, ifaddrmsg{}, take));
   return addresses;
@@ -56,19 +59,29 @@ absl::StatusOr<std::vector<DeviceAddress>> list_device_addresses() {
 
 absl::Status OwnAddresses::publish(const std::vector<DeviceAddress>& of_devices) {
   TIDEGATE_ASSIGN(const std::set<Prefix> present, list_own_addresses(of_devices));
+  TIDEGATE_TRY(update(published_, present, /*are_subnets=*/false));
+  std::set<Prefix> subnets;
+  for (const DeviceAddress& own : of_devices) {
+    if (own.subnet != Prefix::single(own.address)) subnets.insert(own.subnet);
+  }
+  return update(subnets_, subnets, /*are_subnets=*/true);
+}
+
+absl::Status OwnAddresses::update(std::set<Prefix>& known, const std::set<Prefix>& present,
+                                  bool are_subnets) {
   const int map = program_.own_address_map.get();
-  std::erase_if(published_, [&](const Prefix& address) {
-    const TrieKey key(address);
-    return !present.contains(address) && bpf_map_delete_elem(map, &key) == 0;
+  std::erase_if(known, [&](const Prefix& prefix) {
+    const TrieKey key(prefix, are_subnets);
+    return !present.contains(prefix) && bpf_map_delete_elem(map, &key) == 0;
   });
-  for (const Prefix& address : present) {
-    if (published_.contains(address)) continue;
-    const TrieKey key(address);
+  for (const Prefix& prefix : present) {
+    if (known.contains(prefix)) continue;
+    const TrieKey key(prefix, are_subnets);
     const char nothing = 0;
     if (bpf_map_update_elem(map, &key, &nothing, BPF_ANY) != 0)
       return errno_status("cannot tell the kernel this machine's addresses");
-    program_.shared->own_filter.add(address);
-    published_.insert(address);
+    if (!are_subnets) program_.shared->own_filter.add(prefix);
+    known.insert(prefix);
   }
   return absl::OkStatus();
 }

@@ -169,4 +169,15 @@ std::vector<Flaw> find_flaws(const Layout& layout) {
   return flaws;
 }
 
+Flaw flaw_of_stray(const Layout& layout, int index) {
+  const Device& device = layout[index];
+  if (first_in_both(layout.all_on({index}), layout.ports) != 0) {
+    return {fmt::format("members reach another router across the bridge {}, without caps: {}",
+                        layout[device.master].name, kForBridges)};
+  }
+  // A guest's TAP leads to nothing else. Any other device may be a link to another router.
+  return {fmt::format("a member is behind {}, which is no port: name it in `attach`", device.name),
+          device.kind == "tun" && device.master != 0 ? DeviceSet{index} : DeviceSet()};
+}
+
 }  // namespace tidegate::attach

@@ -19,4 +19,7 @@ struct Flaw {
 
 [[nodiscard]] std::vector<Flaw> find_flaws(const Layout& layout);
 
+// For a device that is no port, at which the programs have seen a member's packet get round the ports.
+[[nodiscard]] Flaw flaw_of_stray(const Layout& layout, int index);
+
 }  // namespace tidegate::attach

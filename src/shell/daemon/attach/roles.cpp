@@ -84,6 +84,7 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
     const auto add = [&](Trait trait, bool applies) { facts.traits |= applies ? trait : 0; };
     add(kBare, !has_ethernet_headers(device));
     add(kBridged, master.is({"bridge", "openvswitch"}));
+    add(kInsideBridge, has_port_above && layout.lowers_of(master.index).size() > 1);
     add(kUnwraps, layout.to_own_tunnels.contains(index));
     add(kOnlyOwnFrames, layout.unshared.contains(index));
     add(kBelowFirewall, has_port_above && (layout.bridges_call_firewall || master.calls_firewall));

@@ -185,9 +185,10 @@ struct Detour {
 
 // A prefix as the kernel's tries take it: a length, and the bits that it counts.
 struct TrieKey {
-  explicit TrieKey(const Prefix& prefix)
+  // The trie of the machine's own addresses has its subnets too, as families of their own.
+  explicit TrieKey(const Prefix& prefix, bool is_subnet = false)
       : length(32 + prefix.length),
-        family(static_cast<std::uint32_t>(prefix.base.family)),
+        family(static_cast<std::uint32_t>(prefix.base.family) + (is_subnet ? 256 : 0)),
         address{htobe64(prefix.base.family == Family::kIpv4 ? prefix.base.low << 32U : prefix.base.high),
                 htobe64(prefix.base.family == Family::kIpv4 ? 0 : prefix.base.low)} {}
 

@@ -20,6 +20,7 @@ enum Trait : std::uint16_t {
   kMayHideMember = 1U << 10U,  // It is no port, but a member may be behind it: see `stray_device`.
   kUnwraps = 1U << 11U,    // It leads to a namespace that has the device of a tunnel which ends in this one.
   kUnderPort = 1U << 12U,  // A flowtable may take its frames past a port above: see bpf/shortcuts.h.
+  kInsideBridge = 1U << 14U,  // It is one of several ports of a bridge that is, or has on it, a port.
 };
 
 // What DeviceFacts are about: a device, or its frames of one VLAN, or all of its other frames. The last two

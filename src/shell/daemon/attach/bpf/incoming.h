@@ -22,6 +22,22 @@ extern "C" {
   return 0;
 }
 
+// At a device with kInsideBridge. Frames between the bridge's ports are free, so none may be on its way
+// between a member and another router.
+[[gnu::noinline]] int look_for_other_router(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  const auto& header = reinterpret_cast<Frame&>(*words).header;
+  const bool is_upload = is_member(slot_of(header.source));
+  const Address far = is_upload ? header.destination : header.source;
+  if (is_multicast(header.destination) || !(is_upload || is_member(slot_of(header.destination))) ||
+      slot_of(far) != kNoGroup || is_own(far) || far.low == 0)
+    return 0;
+  const TrieKey key(Prefix::single(far), /*is_subnet=*/true);
+  if (call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) == nullptr)
+    shared().stray_device.store(packet->ifindex);
+  return 0;
+}
+
 // Whether a packet crosses its port unpaid, as it will probably not be forwarded, or not soon.
 [[gnu::noinline]] int may_stay_here(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
@@ -71,6 +87,8 @@ extern "C" {
   if (read(*packet, frame) != Content::kIp) return kGoOn;
   if (has_trait(packet->ifindex, kMayHideMember))
     look_for_stray(packet, words_of(frame), static_cast<unsigned>(Direction::kEgress));
+  if (has_trait(packet->ifindex, kInsideBridge) && !has_own_link_address(*packet, LinkEnd::kReceiver))
+    look_for_other_router(packet, words_of(frame));
   if (has_trait(packet->ifindex, kWraps) && !restore_short_stamp(*packet, frame))
     return Stamp::of_lost_address().put_on(*packet) ? kGoOn : kDrop;
   if (ShortStamp::is_on(*packet)) return keep_unpaid(packet, words_of(frame), /*takes_inner=*/0);
@@ -149,9 +167,9 @@ int come_in_at_side(Packet& packet) {
   } else {
     remove_stamps(packet);
   }
-  const bool may_need_stamp =
-      shared().has_uplinks || ShortStamp::is_on(packet) ||
-      has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember | kUnderPort);
+  const bool may_need_stamp = shared().has_uplinks || ShortStamp::is_on(packet) ||
+                              has_trait(packet.ifindex, kBelowFirewall | kWraps | kEncrypts | kMayHideMember |
+                                                            kUnderPort | kInsideBridge);
   if (!may_need_stamp || shared().is_retired.get()) return kGoOn;
   return has_stray_tag(packet) && remove_stray_tag(&packet) == 0 ? kDrop : stamp_at_side(&packet);
 }
