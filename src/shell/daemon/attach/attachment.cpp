@@ -344,9 +344,10 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
     if (has_new_stray() || ready > (has_route_changed ? 1 : 0) ||
         (has_route_changed && watch_.has_new_default_route()))
       return;
-    if (local_now() < check_due) continue;
+    const Instant now = local_now();
+    if (now < check_due) continue;
     if (is_whole_ && !is_still_first()) return;
-    looked_at_ = check_due;
+    looked_at_ = now;
     check_due = local_now() + gap;
   }
 }
