@@ -6,7 +6,7 @@ namespace {
 std::uint64_t traits_of_kind(const Device& device) {
   if (is_plain_tunnel(device)) return kWraps | (device.leads_elsewhere ? 0 : kInner);
   if (device.kind == "ifb") return kReturns | kInner;
-  if (device.peer != 0) return kInner | kReenters;
+  if (device.peer != 0) return kInner;
   if (device.leads_elsewhere || device.is({"", "dsa", "dummy", "netkit", "tun", "veth"})) return 0;
   if (device.is({"bond", "bridge", "ipvlan", "ipvtap", "macvlan", "macvtap", "team", "vlan", "vrf"}))
     return kInner;
@@ -84,6 +84,7 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
     const auto add = [&](Trait trait, bool applies) { facts.traits |= applies ? trait : 0; };
     add(kBare, !has_ethernet_headers(device));
     add(kBridged, master.is({"bridge", "openvswitch"}));
+    add(kInsideBridge, has_port_above && layout.lowers_of(master.index).size() > 1);
     add(kUnwraps, layout.to_own_tunnels.contains(index));
     add(kOnlyOwnFrames, layout.unshared.contains(index));
     add(kBelowFirewall, has_port_above && (layout.bridges_call_firewall || master.calls_firewall));

@@ -204,7 +204,9 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
   const bool only_passes = sends_down != 0 && !exit.has_queue.get();
   const bool may_lose = exit.is_traced.get() || is_watch_behind() || core->departures.get() % kTraceGap == 0;
   const bool is_probed = exit.probed_device.get() == packet->ifindex;
-  const bool is_wanted = is_billed_above || exit.explains_drops.get() || is_probed;
+  // An IFB device would send the copy of an incoming packet out.
+  const bool is_wanted = (is_billed_above || exit.explains_drops.get() || is_probed) &&
+                         (core->trace.goes_below.get() || !has_trait(packet->ifindex, kReturns));
   const bool is_traced =
       cap != 0 ? may_lose || (only_passes && shared().traces_below.get())
                : may_lose && is_wanted &&

@@ -101,11 +101,11 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   }
   if (stamp.is(Stamp::kFromMember))
     return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
-  if (stamp.is(Stamp::kOwn) && is_own(frame.header.source) &&
-      (packet.sk == nullptr || is_own_packet(packet, frame)))
+  if (stamp.is_own() && is_own(frame.header.source) && (packet.sk == nullptr || is_own_packet(packet, frame)))
     return pass_on(packet);
   Stamp::remove_from(packet);
   if (!is_port && is_for_monitor(packet)) return Step::kPass;
+  if (stamp.is_own()) return is_own_packet(packet, frame) ? Step::kPass : Step::kDepart;
   // Release 0.5.0 gives the machine's own packets a note too.
   if (!stamp.is(Stamp::kReceipt))
     return packet.sk != nullptr && is_own_packet(packet, frame) ? Step::kPass : Step::kDrop;
@@ -113,11 +113,10 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   return Step::kDepart;
 }
 
-// Past a tunnel or a veth, only a stamp tells the machine's own packets without a socket from forwarded ones.
-// The copies for several far ends have none. TCP keeps the times by which it paces.
+// The copies that a bridge or a tunnel makes have no socket. TCP keeps the times by which it paces.
 Step pass_own(Packet& packet) {
   const bool needs_stamp = (packet.sk == nullptr || delivery_time(packet) == 0) &&
-                           has_trait(packet.ifindex, kWraps | kReenters) && passes_stamps(packet);
+                           has_trait(packet.ifindex, kInner) && passes_stamps(packet);
   return !needs_stamp || Stamp::of_own().put_on(packet) ? Step::kPass : Step::kDrop;
 }
 
@@ -198,7 +197,7 @@ bool is_usual(const Packet& packet, const Frame& frame) {
 
 // Of the packets without a stamp, a side device looks at none but on a few kinds of device.
 bool concerns_side(const Packet& packet) {
-  const unsigned watched = packet.ingress_ifindex == 0 ? kMayHideMember | kReenters : kMayHideMember;
+  const unsigned watched = packet.ingress_ifindex == 0 ? kMayHideMember | kInner : kMayHideMember;
   return has_stamps(packet) || must_vouch(packet) || has_trait(packet.ifindex, watched);
 }
 

@@ -55,14 +55,16 @@ class Stamp {
     kFromMember,
     // It is forwarded, and the stamp has the caps that it has paid, for the surcharge of any queue ahead.
     kReceipt,
-    kOwn,      // The machine has sent it into a tunnel or a veth, where it may lose its socket.
     kRelease,  // It is on its way back from the daemon, and the stamp names its Release.
   };
 
   explicit Stamp(std::uint64_t bits) : bits_(bits) {}
   [[nodiscard]] static Stamp on(const Packet& packet) { return Stamp(delivery_time(packet)); }
 
-  [[nodiscard]] static Stamp of_own() { return {kOwn, 0}; }
+  // For the machine's own packets, which may lose their socket on their way to a port. As a time it is long
+  // past, so they also pass a queue whose device has no program.
+  [[nodiscard]] static Stamp of_own() { return Stamp(kOwnRange + shared().stamp_key % kOwnRange); }
+  [[nodiscard]] bool is_own() const { return bits_ / kOwnRange == 1 && bits_ == of_own().bits_; }
 
   // Every outgoing hook drops a packet with this.
   [[nodiscard]] static Stamp of_lost_address() { return {kUnpaid, kIsKept}; }
@@ -90,7 +92,7 @@ class Stamp {
   [[nodiscard]] std::uint64_t bits() const { return bits_; }
 
   // Release 0.5.0 has the byte 0x74 on top, and its programs may be running beside these for a moment.
-  [[nodiscard]] bool exists() const { return bits_ >> (kMagicAt + 1) == kMagic >> 1U; }
+  [[nodiscard]] bool exists() const { return bits_ >> (kMagicAt + 1) == kMagic >> 1U || is_own(); }
   [[nodiscard]] bool is(Kind kind) const {
     return bits_ >> kKindAt == (kMagic << (kMagicAt - kKindAt) | kind);
   }
@@ -138,6 +140,8 @@ class Stamp {
   static constexpr unsigned kKindAt = 53;
   static constexpr unsigned kSealAt = 44;
   static constexpr std::uint64_t kSeal = (1ULL << kKindAt) - (1ULL << kSealAt);
+
+  static constexpr std::uint64_t kOwnRange = 1U << 28U;
 
   static constexpr unsigned kIndexBits = 14;
   static constexpr std::uint64_t kIsKept = 1ULL << 43U;
