@@ -167,7 +167,7 @@ struct Surcharged {
   Published<std::uint32_t> device;  // Of those that the cap uses, the one with the highest surcharge.
   std::atomic<std::uint64_t> entered;  // Bytes that it has sent there during surcharges, ever.
   std::atomic<std::uint64_t> debt;     // A SurchargeDebt.
-  std::atomic<std::int64_t> forfeit;   // Bytes that it has yet to give up at a port: see forfeits()...
+  std::atomic<std::int64_t> forfeit;   // Bytes that it has yet to give up: see bpf/forfeits.h...
   Published<Instant> forfeits_until;   // ...unless it sends nothing by then.
 };
 

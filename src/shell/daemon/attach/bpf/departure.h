@@ -1,8 +1,8 @@
 #pragma once
 
-#include "daemon/attach/bpf/allowance.h"
 #include "daemon/attach/bpf/entry_time.h"
 #include "daemon/attach/bpf/probes.h"
+#include "daemon/attach/bpf/surcharge.h"
 
 // The last step at an outgoing hook: a packet that has paid goes into its device's queue. It pays any
 // surcharge of that queue, and if it has paid at this hook, it is billed once the queue has taken it.
@@ -22,111 +22,6 @@ void bill(CoreMemory& core, CapId cap, std::uint32_t length) {
   core.has_billed.update(true);
   page->credit(cap).forwarded.add(length);
   page->mark_forwarded(cap);
-}
-
-// Whether this packet must pay the surcharge. ExitState says what part of a cap's packets is picked, and up
-// to how many bytes.
-bool is_picked(const ExitState& exit, CapId cap, std::uint32_t length) {
-  constexpr Duration kLongestPause = 100ms;  // Between two picks, for which the later ones make up.
-  Surcharged& given = wrapped_at(shared().surcharged, cap);
-  const std::uint32_t part = exit.surcharge.get();
-  if (given.due.fetch_add(part) % ExitState::kWhole + part < ExitState::kWhole) return false;
-  const Instant now = Clock::read().now;
-  const Duration span(std::uint64_t{length} * (1s / 1ns) / (exit.surcharge_bytes.get() | 1U));
-  const Instant until = given.cap.get() == cap ? given.until.get() + span : kLongAgo;
-  if (until > now) return false;
-  given.cap.set(cap);
-  given.until.set(std::max(until, now - kLongestPause));
-  return true;
-}
-
-void count_entry(const Packet& packet, const ExitState& exit, CapId cap, std::uint32_t length) {
-  Surcharged& given = wrapped_at(shared().surcharged, cap);
-  if (cap == 0 || wrapped_at(shared().exits, given.device.get()).surcharge.get() > exit.surcharge.get())
-    return;
-  given.device.update(packet.ifindex);
-  given.entered += length;
-}
-
-}  // namespace
-
-// The verifier wants a result.
-extern "C" [[gnu::noinline]] int count_entries(__sk_buff* packet, unsigned cap, unsigned length) {
-  const ExitState& exit = wrapped_at(shared().exits, packet->ifindex);
-  count_entry(*packet, exit, cap, length);
-  count_entry(*packet, exit, parent_of(cap), length);
-  return 0;
-}
-
-namespace {
-
-// Only the daemon knows whether a cap without a lane has room. Such a cap may owe for one packet at a time.
-bool try_owe(CapId cap, std::uint32_t bytes) {
-  std::uint64_t none = 0;
-  return wrapped_at(shared().surcharged, cap)
-      .debt.compare_exchange_strong(none, std::bit_cast<std::uint64_t>(SurchargeDebt{cap, bytes}));
-}
-
-}  // namespace
-
-// Both of these go by the cap's Surcharged. The verifier wants a result.
-extern "C" {
-// For a picked packet that has been billed, and cannot pay. Later ones give up its surcharge in its place.
-[[gnu::noinline]] int put_off_surcharge(unsigned cap, unsigned length, unsigned long bytes, unsigned most) {
-  Surcharged& given = wrapped_at(shared().surcharged, cap);
-  const std::uint64_t due = std::max<std::uint64_t>(std::min<std::uint64_t>(bytes, most), length);
-  const Instant now = Clock::read().now;
-  if (now > given.forfeits_until.get()) given.forfeit.store(0);
-  given.forfeits_until.set(now + 1s);
-  given.forfeit += static_cast<std::int64_t>(due);
-  given.until.set(given.until.get() + Duration((due - length) * (1s / 1ns) / (most | 1U)));
-  return 0;
-}
-
-[[gnu::noinline]] int take_forfeit(unsigned cap, unsigned length) {
-  Surcharged& given = wrapped_at(shared().surcharged, cap);
-  CoreMemory* const core = this_core();
-  if (core == nullptr || given.forfeit.load() <= 0 || given.cap.get() != cap ||
-      Clock::read().now > given.forfeits_until.get())
-    return 0;
-  given.forfeit -= length;
-  count_unsent(*core, cap, length);
-  return 1;
-}
-}
-
-namespace {
-
-// A packet that is picked either pays for the others or is dropped. So a cap with room loses nothing.
-[[gnu::always_inline]] bool pays_surcharge(CoreMemory& core, Frame& frame, CapId cap, const ExitState& exit,
-                                           bool is_billed) {
-  if (cap == 0 || !is_picked(exit, cap, frame.header.length)) return true;
-  const std::uint64_t bytes =
-      std::uint64_t{frame.header.length} * ExitState::kWhole / (ExitState::kWhole - exit.surcharge.get());
-  const Verdict verdict = pay_again(core, frame, cap, bytes);
-  if (passes(verdict)) return true;
-  if (verdict == Verdict::kHold) {
-    const bool is_small = bytes <= (frame.segments == 1 ? 2 * frame.header.length : least_cap(cap) / 200);
-    if ((is_small && try_owe(cap, bytes)) || take_allowance(cap, bytes, kSparedForNeighbours.count()) != 0)
-      return true;
-    if (!is_billed) count_unsent(core, cap, frame.header.length);
-  }
-  if (is_billed) put_off_surcharge(cap, frame.header.length, bytes, exit.surcharge_bytes.get());
-  return is_billed;
-}
-
-// The QueueWatch can wait long for a lock that the whole machine shares.
-bool is_watch_behind() {
-  return shared().notices_watched.load() != shared().notices_come.load() ||
-         shared().turned_at.load() > shared().watched_until.load();
-}
-
-// A packet that a surcharge or a probe may be waiting for must say whose it is.
-bool needs_receipt() { return shared().gives_receipts.get() || is_watch_behind(); }
-
-// Whether a packet that has just paid is dropped, before it is billed, for an earlier one's surcharge.
-bool forfeits(CapId cap, std::uint32_t length) {
-  return cap != 0 && needs_receipt() && take_forfeit(cap, length) != 0;
 }
 
 // Frees a packet whose copy has gone in its place. Its sender must hear of no loss, or it would give up the
@@ -185,6 +80,22 @@ extern "C" [[gnu::noinline]] int stamp_forwarded(__sk_buff* packet, FrameWords* 
   return Stamp::of_address(Stamp::kFromMember, frame, Direction::kEgress).put_on(*packet) ? kGoOn : kDrop;
 }
 
+// Whether to trace a packet that is billed here, or one that has a receipt. Each copy is a call deeper, of
+// which Linux allows few. So an inner device that only passes the second kind on makes none.
+extern "C" [[gnu::noinline]] int must_trace(__sk_buff* packet, int is_billed_here, int is_billed_above,
+                                            int only_passes) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return 0;
+  const ExitState& exit = wrapped_at(shared().exits, packet->ifindex);
+  const bool may_lose = exit.is_traced.get() || is_watch_behind() || core->departures.get() % kTraceGap == 0;
+  if (is_billed_here != 0) return may_lose || (only_passes != 0 && shared().traces_below.get());
+  if (!may_lose || (only_passes != 0 && has_trait(packet->ifindex, kInner) && !exit.may_divert.get()))
+    return 0;
+  // An IFB device would send the copy of an incoming packet out.
+  if (!core->trace.goes_below.get() && has_trait(packet->ifindex, kReturns)) return 0;
+  return is_billed_above != 0 || exit.explains_drops.get() || exit.probed_device.get() == packet->ifindex;
+}
+
 // Puts the packet into its device's queue, and bills `cap` for it unless that is 0.
 extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, unsigned cap, int sends_down) {
   CoreMemory* const core = this_core();
@@ -199,19 +110,9 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
   if (cap != 0 || is_billed_above) exit.bills.update(true);
   if (is_billed_above) exit.bills_above.update(true);
 
-  // Each copy is a call deeper, of which Linux allows few. So a device that only passes packets on makes
-  // none.
   const bool only_passes = sends_down != 0 && !exit.has_queue.get();
-  const bool may_lose = exit.is_traced.get() || is_watch_behind() || core->departures.get() % kTraceGap == 0;
-  const bool is_probed = exit.probed_device.get() == packet->ifindex;
-  // An IFB device would send the copy of an incoming packet out.
-  const bool is_wanted = (is_billed_above || exit.explains_drops.get() || is_probed) &&
-                         (core->trace.goes_below.get() || !has_trait(packet->ifindex, kReturns));
-  const bool is_traced =
-      cap != 0 ? may_lose || (only_passes && shared().traces_below.get())
-               : may_lose && is_wanted &&
-                     (!only_passes || !has_trait(packet->ifindex, kInner) || exit.may_divert.get());
-  if (is_traced && is_probed) try_probe(*packet, paid);
+  const bool is_traced = must_trace(packet, cap != 0, is_billed_above, only_passes) != 0;
+  if (is_traced && exit.probed_device.get() == packet->ifindex) try_probe(*packet, paid);
   if (shared().times_waits.get()) EntryTime::put_on(*packet);
   const bool is_heard = cap != 0 || core->trace.goes_below.get();
   const Fate fate = is_traced ? trace(*packet, *core, only_passes && is_heard) : Fate::kTaken;
@@ -245,12 +146,10 @@ namespace {
 // For a forwarded packet without a stamp. Each queue on its way takes its own surcharge.
 [[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, CapId cap) {
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
-  const auto pays = [&](CapId payer) {
-    return pays_surcharge(core, frame, payer, exit, /*is_billed=*/payer != cap);
-  };
-  if (forfeits(cap, frame.header.length) ||
-      (exit.surcharge.get() != 0 && !(pays(frame.paid.source) && pays(frame.paid.destination))))
-    return kDrop;
+  if (exit.surcharge.get() != 0) {
+    take_surcharge(core, frame, frame.paid.source, exit);
+    take_surcharge(core, frame, frame.paid.destination, exit);
+  }
   const bool sends_down = passes_stamps(packet);
   if (sends_down && (!frame.paid.empty() || frame.is_wrapped || must_vouch(packet))) {
     frame.is_billed_above |= cap != 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/attach/bpf/forfeits.h"
 #include "daemon/attach/bpf/look_up.h"
 #include "daemon/attach/bpf/stamps.h"
 #include "daemon/attach/bpf/tunnel_key.h"
@@ -219,10 +220,11 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   const std::uint64_t now = tick();
   const bool is_overtaken = static_cast<std::uint32_t>(now - release.origin.tick) >= now - overtaken_at ||
                             has_lost_cap(release.stamp) != 0;
-  const bool is_in_time = !is_overtaken && Clock::read().latest() < release.deadline;
+  const bool goes_on = !is_overtaken && Clock::read().latest() < release.deadline &&
+                       !forfeits(release.payer, reinterpret_cast<Frame&>(*words).header.length);
   const bool decides =
-      release.state.compare_exchange_strong(state, is_in_time ? Release::kPassed : Release::kDropped);
-  return decides && is_in_time ? kGoOn : kDrop;
+      release.state.compare_exchange_strong(state, goes_on ? Release::kPassed : Release::kDropped);
+  return decides && goes_on ? kGoOn : kDrop;
 }
 
 }  // namespace tidegate::attach

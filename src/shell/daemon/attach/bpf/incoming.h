@@ -166,10 +166,10 @@ int come_in_at_port(Packet& packet) {
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;
-  if (shared().has_closed_bills.get() || forfeits(payment.cap, frame.header.length)) return kDrop;
+  if (shared().has_closed_bills.get()) return kDrop;
   bill(*core, payment.cap, frame.header.length);
   if (payment.cap != kUnpagedCap) frame.paid.at(end) = payment.cap;
-  return needs_receipt() ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
+  return may_be_held_up() ? stamp_receipt(&packet, words_of(frame)) : kGoOn;
 }
 
 int come_in_at_side(Packet& packet) {

@@ -224,7 +224,6 @@ template <bool kIsPort>
   Payment payment{kGoOn, dues.cap};
   if (dues.step == Step::kCollect) payment = pay_once(packet, *core, frame, incoming_end());
   if (payment.action == kGoOn && dues.owes_port) {
-    if (forfeits(payment.cap, frame.header.length)) return kDrop;
     bill(*core, payment.cap, frame.header.length);
     frame.is_billed_above = false;
     payment = pay_once(packet, *core, frame, opposite(incoming_end()));

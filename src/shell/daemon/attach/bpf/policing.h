@@ -211,6 +211,11 @@ std::uint64_t climbing_bit(const Frame& frame, Direction direction) {
 [[gnu::always_inline]] Payment police(Packet& packet, CoreMemory& core, Frame& frame, Toll toll) {
   if (core.climbing_flows != 0) core.climbing_flows &= ~climbing_bit(frame, toll.direction);
   const Outcome outcome = decide(core, frame, toll.direction);
+  if (passes(outcome.verdict) && forfeits(outcome.cap, frame.header.length)) {
+    core.dropped_packets.add(1);
+    count_unsent(core, outcome.cap, frame.header.length);
+    return {kDrop};
+  }
   if (outcome.verdict == Verdict::kForward) {
     core.passed_packets.add(1);
     return {kGoOn, outcome.cap};
