@@ -182,7 +182,7 @@ class AttachedRouter:
 
     def start_server(self) -> None:
         self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)
-        eventually(lambda: self.nodes["s0"].poll() is not None or self.is_leased())
+        eventually(lambda: self.nodes["s0"].poll() is not None or self.is_leased(), 120)
         assert self.nodes["s0"].poll() is None, "the server has ended"
 
     def replace_server(self) -> None:

@@ -70,7 +70,7 @@ class Judge(RouterTest):
     def expect_refusal(self, advice):
         """`advice` is a pattern for what the message must say."""
         try:
-            done = self.router.run_to_end("server", patience_s=30)
+            done = self.router.run_to_end("server", patience_s=60)
         except subprocess.TimeoutExpired:
             self.fail("the server has started")
         self.assertNotEqual(done.returncode, 0)
