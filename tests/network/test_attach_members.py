@@ -7,7 +7,7 @@ import sys
 import time
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, attach_program, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
 from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
