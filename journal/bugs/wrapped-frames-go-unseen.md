@@ -6,14 +6,14 @@
 
 **Cause.** The parser takes such frames for traffic other than IP, which is free. The last two kinds never come to a hook.
 
-**Fix.** If no IP header follows the labels, the parser looks for an Ethernet frame, with or without a control word. Its EtherType and the IP version must agree. Anything else passes free, as before.
+**Fix.** If no IP header follows the labels, the parser looks for an Ethernet frame, with or without a control word. Its EtherType and the IP version must agree.
 
-**Tests.** `Wrapped.test_polices_ip_inside_an_ethernet_pseudowire`, which had 201% of the cap. `test_known_issue_polices_a_pseudowire_that_begins_like_ip_*` shows what is left.
+**Tests.** `Wrapped.test_polices_ip_inside_an_ethernet_pseudowire`, which had 201% of the cap.
 
 **Cost.** A pseudowire's addresses may be its own, so a stranger there who has a member's address counts as that member. That already held for a VLAN, and for IP under a label.
 
 **PPPoE inside it.** The tester of routers (a model) got 200 of 200 such frames past a block. The parser now follows that header there too: `Wrapped.test_and_inside_a_pppoe_session_there`.
 
-**Still open.** Without a control word, a frame for a link address that begins with 4 or 6 is read as IP, as other MPLS routers read it. A frame with three tags inside is free. The other kinds remain too. Attach the server where those packets are plain IP.
+**The rest.** Without a control word, a frame for a link address that begins with 4 or 6 looks like IP. If the Ethernet reading simply came first, a sender could hide plain IP behind a false header. So the parser takes the reading whose stated length fits the frame, and drops the frame as malformed if both do. It also drops a pseudowire's frame with three tags, and what PPP has compressed, encrypted, split or bridged, as those show no address. That stops sound traffic of those kinds at a port, where the other choice was to pass it free. A gap would have let any sender mark all bills. Name the PPP device instead. The tests are `Verdicts.APseudowiresFramePaysThoughItsLinkAddressBeginsLikeIp` and `Verdicts.AFrameThatHidesItsAddressesIsDropped`.
 
-**What was not built.** If the Ethernet reading came first, a sender could hide plain IP behind a false header. Multilink's later pieces have no addresses. Dropping all such frames would stop sound traffic.
+**Still open.** What another XDP program or the card forwards comes to no hook.

@@ -188,7 +188,7 @@ class Verdicts : public ::testing::Test {
   TableLoan loan_{*program, table_};
 };
 
-auto has(std::vector<int> actions, std::map<CapId, std::uint64_t> billed = {}) {
+auto has(const std::vector<int>& actions, const std::map<CapId, std::uint64_t>& billed = {}) {
   return ::testing::AllOf(::testing::Field("actions", &Outcome::actions, actions),
                           ::testing::Field("billed", &Outcome::billed, billed));
 }

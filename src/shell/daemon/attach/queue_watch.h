@@ -73,7 +73,7 @@ class QueueWatch {
   void read_devices(Instant now);
   void place_exits();
   [[nodiscard]] std::size_t read_queues();
-  void note_use(Instant now, Place& place, ExitState& state);
+  static void note_use(Instant now, Place& place, ExitState& state);
   void publish(Instant now);
   KernelQueue set_surcharge(Instant now, Place& place, ExitState& state);
   [[nodiscard]] ClassProbes::SlowClasses slow_classes() const;
