@@ -38,6 +38,12 @@ TEST(Roles, WatchesNoGuestBehindAnUplinkOrUnderAnAttachedBridge) {
   EXPECT_THAT(those_with(kMayHideMember, {"br0 bridge attach", "tap0 tun in br0"}), IsEmpty());
 }
 
+TEST(Roles, WatchesTunnelsThatHideTheirPacketsFromAnUplink) {
+  EXPECT_THAT(
+      those_with(kMayHideMember, {"wan0 card uplink", "wg0 wireguard bare", "vpn tun bare", "vx0 vxlan"}),
+      ElementsAre("wg0", "vpn"));
+}
+
 TEST(Roles, ABridgesPortHasTheLinkAddressByWhichTheMachineSpeaksThere) {
   EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge"}))[{1}].link_address, 2);
   EXPECT_EQ(describe_devices(made_up_layout({"a card in br0", "br0 bridge", "m macvlan on br0 attach"}))[{1}]

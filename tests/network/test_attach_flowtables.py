@@ -7,12 +7,15 @@ import socket
 import sys
 import time
 import unittest
+import unittest.mock
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, masquerade, skip_without_bpf
-from flows import CAP, Flow, answers, socket_on
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, AttachedRouter, masquerade, skip_without_bpf
+from flows import Flow, answers, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from wiring import bridge_over, on_router, run_or_skip
+
+CAP = 2_000_000  # An emulator can fill this.
 
 
 def lay_vlan():
@@ -32,6 +35,7 @@ def flow_between(sender, receiver, rate=CAP / 10):
 
 class Flowtables(RouterTest):
     def setUp(self):
+        self.enterContext(unittest.mock.patch.object(AttachedRouter, "min_cap", f"{CAP}bps"))
         self.lay(cap=None)
 
     def expect_own_packets_pass(self):
@@ -42,10 +46,10 @@ class Flowtables(RouterTest):
         run_or_skip(["nft", "table inet fast { "
                      "flowtable f { hook ingress priority 0; devices = { lan0, wan0 }; }; "
                      "chain c { type filter hook forward priority 0; flow add @f; }; "
-                     "chain slow { type filter hook forward priority 1; quota over 1 mbytes drop; }; }"])
+                     "chain slow { type filter hook forward priority 1; quota over 200 kbytes drop; }; }"])
         masquerade()
         self.router.write_region([attached])
-        self.start()
+        self.start(f"{CAP}bps")
 
     @staticmethod
     def talk(direction, rate=2 * CAP, customer=MEMBERS[0]):
@@ -61,13 +65,13 @@ class Flowtables(RouterTest):
     def offload(self, customer=MEMBERS[0]):
         flows = {"egress": [], "ingress": []}
         for direction in 2 * list(flows):
-            with self.talk(direction, CAP / 100, customer) as flow:
+            with self.talk(direction, CAP / 10, customer) as flow:
                 eventually(lambda: len(flow.times) > 5, 10)
             flows[direction].append(flow)
         return flows
 
     def passes(self, direction):
-        with self.talk(direction, CAP / 10) as flow:
+        with self.talk(direction, CAP / 2) as flow:
             eventually(lambda: flow.sent > 50)
         return bool(flow.times)
 
@@ -78,8 +82,8 @@ class Flowtables(RouterTest):
         self.offload(customer=self.stranger())
         for direction, first in self.offload().items():
             with self.talk(direction) as flow:
-                eventually(lambda: len(flow.times) > 4000, 20)
-            self.expect_full_cap(flow)
+                eventually(lambda: len(flow.times) > 500, 20)
+            self.expect_full_cap(flow, cap=CAP)
             self.expect_bill(direction, flow, *first)
         self.assertEqual(self.gap_seconds(), 0)
         self.expect_own_packets_pass()

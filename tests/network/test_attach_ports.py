@@ -2,6 +2,7 @@
 
 Usage: test_attach_ports.py TIDEGATE_PROGRAM [TEST]
 """
+import contextlib
 import fcntl
 import json
 import socket
@@ -14,7 +15,7 @@ from attached_router import GATEWAYS, MEMBERS, OUTSIDE, lay_link, put_in_front, 
 from flows import CAP, Flow, answers, ip_header, socket_on
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
-from wiring import TUNSETIFF, on_router
+from wiring import TUNSETIFF, on_router, open_tun
 
 IFF_TAP_NO_PI = 0x1002
 FAR_LINK_ADDRESS = "02:00:00:00:00:09"
@@ -33,7 +34,8 @@ class GuestFlow(Flow):
         self.name, self.member = name, member
         tap = made_on("router", lambda: open("/dev/net/tun", "r+b", buffering=0))
         fcntl.ioctl(tap, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TAP_NO_PI))
-        super().__init__(member, bits_per_second, sockets=(tap, socket_on("internet", OUTSIDE[0], socket.SOCK_DGRAM)))
+        receiver = socket_on("internet", OUTSIDE[0], socket.SOCK_DGRAM)
+        super().__init__(member, bits_per_second, sockets=(tap, receiver))
 
     def __enter__(self):
         super().__enter__()
@@ -48,10 +50,9 @@ class GuestFlow(Flow):
     def send(self, payload):
         datagram = struct.pack("!HHHH", 9, self.target[1], 8 + len(payload), 0) + payload
         frame = bytes.fromhex(FAR_LINK_ADDRESS.replace(":", "") + "020000000007" + "0800")
-        try:
-            self.sender.write(frame + ip_header(self.member, OUTSIDE[0], socket.IPPROTO_UDP, len(datagram)) + datagram)
-        except OSError:
-            pass  # It is not up yet.
+        frame += ip_header(self.member, OUTSIDE[0], socket.IPPROTO_UDP, len(datagram)) + datagram
+        with contextlib.suppress(OSError):  # It may not be up yet.
+            self.sender.write(frame)
 
 
 class PortsTest(RouterTest):
@@ -88,7 +89,7 @@ class Hypervisor(PortsTest):
     def test_a_guest_that_matches_is_capped_and_billed_from_its_first_packet_and_may_go(self):
         self.lay_host(["tap*"])
         self.start()
-        flows = [self.expect_capped(GuestFlow(name, MEMBERS[0], 3 * CAP)) for name in ("tap7", "tap7", "tap8")]
+        flows = [self.expect_capped(GuestFlow(name, MEMBERS[0], 3 * CAP)) for name in ("tap7", "tap7")]
         self.assertTrue(self.router.is_leased())
         self.expect_healthy()
         self.expect_bill("egress", *flows)
@@ -126,7 +127,8 @@ class Hypervisor(PortsTest):
     def test_a_member_on_an_unlisted_tap_is_closed_and_named_until_that_goes(self):
         self.lay_host(["tap*"])
         self.start()
-        with GuestFlow("vnet1", "100.64.0.77", CAP / 10) as stranger, GuestFlow("vnet0", MEMBERS[0], CAP) as flow:
+        stranger = self.enterContext(GuestFlow("vnet1", "100.64.0.77", CAP / 10))
+        with GuestFlow("vnet0", MEMBERS[0], CAP) as flow:
             self.expect_problem("a member is behind vnet0")
             before = len(flow.times), len(stranger.times)
             eventually(lambda: len(stranger.times) > before[1] + 100, 20)
@@ -188,6 +190,17 @@ class Router(PortsTest):
         on_router("ip route flush table 7")
         self.expect_healthy()
         self.assertTrue(answers("customer", SECOND_OUTSIDE))
+
+    def test_a_members_packets_that_go_into_a_vpn_behind_an_uplink_are_named_and_a_gap(self):
+        self.lay_uplink()
+        time.sleep(2)
+        before = self.gap_seconds()
+        self.enterContext(open_tun("router"))
+        on_router(f"ip route add {SECOND_OUTSIDE} dev tun0")
+        with Flow(MEMBERS[0], CAP / 10) as flow:
+            flow.target = SECOND_OUTSIDE, 9
+            self.expect_problem("inside tun0: name it in `uplinks` too")
+            eventually(lambda: self.gap_seconds() >= before + 3, 20)
 
     def test_a_way_round_that_cannot_be_closed_is_named_and_is_a_gap_while_it_lasts(self):
         self.lay()

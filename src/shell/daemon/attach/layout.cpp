@@ -37,9 +37,9 @@ Layout::Layout(const std::vector<Device>& devices) {
 }
 
 const Device& Layout::operator[](int index) const {
-  static const Device kNone{.kind = "none"};
+  static const Device none{.kind = "none"};
   const auto found = devices_.find(index);
-  return found == devices_.end() ? kNone : found->second;
+  return found == devices_.end() ? none : found->second;
 }
 
 DeviceSet Layout::stack_of(int index) const { return reach({index}, lowers_); }

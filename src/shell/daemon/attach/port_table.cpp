@@ -171,6 +171,9 @@ std::vector<Flaw> find_flaws(const Layout& layout) {
 
 Flaw flaw_of_stray(const Layout& layout, int index) {
   const Device& device = layout[index];
+  if (layout.are_uplinks)
+    return {
+        fmt::format("members' packets pass the uplinks inside {}: name it in `uplinks` too", device.name)};
   if (first_in_both(layout.all_on({index}), layout.ports) != 0) {
     return {fmt::format("members reach another router across the bridge {}, without caps: {}",
                         layout[device.master].name, kForBridges)};

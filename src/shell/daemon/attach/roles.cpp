@@ -13,12 +13,14 @@ std::uint64_t traits_of_kind(const Device& device) {
   return kOpaque | (device.kind == "wireguard" ? kEncrypts : 0);
 }
 
-// Whether it looks like a device that faces members. Other routers' members come by cards, or by the default
-// route.
-bool may_face_members(const Layout& layout, const Device& device, const DeviceSet& on_ports) {
+// Whether it looks like a port that has been forgotten. Cards do not, as other routers' members come by
+// those. Nothing tells an uplink whose packets a tunnel has encrypted.
+bool may_hide_member(const Layout& layout, const Device& device, const DeviceSet& on_ports) {
   if (layout.default_ways.contains(device.index)) return false;
-  return device.kind == "tun" || is_encrypted_tunnel(device) ||
-         (device.kind == "veth" && device.leads_elsewhere && on_ports.contains(device.master));
+  if (is_encrypted_tunnel(device) || (device.kind == "tun" && carries_bare_ip(device))) return true;
+  return !layout.are_uplinks && !is_own_tap(device) &&
+         (device.kind == "tun" ||
+          (device.kind == "veth" && device.leads_elsewhere && on_ports.contains(device.master)));
 }
 
 // A flowtable goes down through VLANs and bridges. `vlan` is the tag that the port's frames have at `upper`.
@@ -89,8 +91,7 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
     add(kOnlyOwnFrames, layout.unshared.contains(index));
     add(kBelowFirewall, has_port_above && (layout.bridges_call_firewall || master.calls_firewall));
     add(kAskedFor, layout.asked_for.contains(index) && has_ethernet_headers(device) && device.kind != "ifb");
-    add(kMayHideMember,
-        !layout.are_uplinks && !below_ports.contains(index) && may_face_members(layout, device, on_ports));
+    add(kMayHideMember, !below_ports.contains(index) && may_hide_member(layout, device, on_ports));
   }
   if (!layout.in_flowtables.empty()) add_undersides(layout, all);
   return all;

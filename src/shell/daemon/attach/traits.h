@@ -17,7 +17,7 @@ enum Trait : std::uint16_t {
   kOnlyOwnFrames = 1U << 7U,   // It is a port, and nothing there takes a frame for another link address.
   kBelowFirewall = 1U << 8U,   // The firewall sees what comes in here before a bridge that is a port does.
   kAskedFor = 1U << 9U,        // Some outgoing filter matches the packets that have come in at it.
-  kMayHideMember = 1U << 10U,  // It is no port, but a member may be behind it: see `stray_device`.
+  kMayHideMember = 1U << 10U,  // It is no port, but may have to be one: see `stray_device`.
   kUnwraps = 1U << 11U,    // It leads to a namespace that has the device of a tunnel which ends in this one.
   kUnderPort = 1U << 12U,  // A flowtable may take its frames past a port above: see bpf/shortcuts.h.
   kInsideBridge = 1U << 13U,  // It is one of several ports of a bridge that is, or has on it, a port.

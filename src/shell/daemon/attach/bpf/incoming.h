@@ -9,7 +9,7 @@
 namespace tidegate::attach {
 
 extern "C" {
-// At a device with kMayHideMember, beyond which that end lies. The verifier wants a result.
+// At a device with kMayHideMember, where that end would pay if it were a port. The verifier wants a result.
 [[gnu::noinline]] int look_for_stray(__sk_buff* packet, FrameWords* words, unsigned number) {
   if (words == nullptr) return 0;
   const auto& frame = reinterpret_cast<Frame&>(*words);
@@ -93,7 +93,7 @@ extern "C" {
   Frame& frame = new_frame(*core);
   if (read(*packet, frame) != Content::kIp) return kGoOn;
   if (has_trait(packet->ifindex, kMayHideMember))
-    look_for_stray(packet, words_of(frame), static_cast<unsigned>(Direction::kEgress));
+    look_for_stray(packet, words_of(frame), static_cast<unsigned>(incoming_end()));
   if (has_trait(packet->ifindex, kInsideBridge) && !has_own_link_address(*packet, LinkEnd::kReceiver))
     look_for_other_router(packet, words_of(frame));
   if (has_trait(packet->ifindex, kWraps) && !restore_short_stamp(*packet, frame))
