@@ -88,7 +88,7 @@ absl::Status Attachment::prepare(bool has_predecessor) {
   TIDEGATE_TRY(publish_facts());
   TIDEGATE_TRY(program_.pin());
   if (filter_changes_) TIDEGATE_TRY(try_out_hooks(/*of_ports_only=*/!earlier.ports.entries.empty()));
-  TIDEGATE_TRY(xdp_.try_out());
+  TIDEGATE_TRY(xdp_.try_out(awaited_));
   return check_barrier(list_);
 }
 

@@ -65,9 +65,12 @@ absl::Status detach_xdp(int device) {
   return errno_status("cannot remove the XDP program");
 }
 
-absl::Status XdpPorts::try_out() const {
+absl::Status XdpPorts::try_out(const std::vector<std::string>& awaited) const {
   for (const std::string& name : names_) {
-    const absl::Status status = try_xdp(static_cast<int>(if_nametoindex(name.c_str())), program_.early);
+    if (std::ranges::count(awaited, name) > 0) continue;
+    const int device = static_cast<int>(if_nametoindex(name.c_str()));
+    if (device == 0) return errno_status("cannot attach to " + name);
+    const absl::Status status = try_xdp(device, program_.early);
     if (!status.ok()) return in_context(name, status);
   }
   return absl::OkStatus();

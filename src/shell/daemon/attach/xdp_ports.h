@@ -21,8 +21,8 @@ class XdpPorts {
   XdpPorts(const Program& program, std::vector<std::string> names, std::vector<std::string> facing_members)
       : program_(program), names_(std::move(names)), facing_members_(std::move(facing_members)) {}
 
-  // Fails unless each device would take the program. It leaves them all as they were.
-  [[nodiscard]] absl::Status try_out() const;
+  // Fails unless each device would take the program, or is `awaited`. It leaves them all as they were.
+  [[nodiscard]] absl::Status try_out(const std::vector<std::string>& awaited) const;
 
   // Puts the program on the named devices, and tells it of them. It tries all, and returns the first failure.
   // Call it after each change of a device, once the programs at tcx are in place.

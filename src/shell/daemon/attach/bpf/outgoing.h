@@ -179,7 +179,7 @@ extern "C" {
     dues.owes_port =
         !has_paid &&
         (is_under_port != 0 || (dues.step == Step::kCollect && has_trait(packet->ifindex, kBelowFirewall)));
-    if (dues.step != Step::kPass && frame.link_bytes == 0 && has_trait(packet->ifindex, kMayHideMember))
+    if (frame.link_bytes == 0 && has_trait(packet->ifindex, kMayHideMember))
       look_for_stray(packet, words, static_cast<unsigned>(opposite(incoming_end())));
   }
   return std::bit_cast<unsigned long>(dues);
