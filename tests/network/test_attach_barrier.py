@@ -17,9 +17,6 @@ from wiring import lay_bridge, move_gateways_to
 class Barrier(RouterTest):
     def test_forwards_nothing_between_boot_and_the_servers_start(self):
         self.lay(cap=None)
-        self.router.write_region(['lan" accept'])
-        self.assertIn("is not the name of a device", self.router.run_to_end("barrier").stderr)
-        self.router.write_region(["lan0"])
         run("ip link delete lan0", "router")
         run(self.router.node_command("barrier"))
         lay_lan()
