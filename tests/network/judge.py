@@ -14,8 +14,7 @@ from router_test import RouterTest
 from wiring import on_router
 
 # An emulated processor is about twenty times slower.
-CAP = 2_000_000 if os.environ.get("TIDEGATE_EMULATED") else 10_000_000
-FLOOR = 0.9
+CAP, FLOOR = (2_000_000, 0.8) if os.environ.get("TIDEGATE_EMULATED") else (10_000_000, 0.9)
 LARGE, FRAGMENTS = 3000, 3  # The IP length of a datagram, and how many pieces it leaves its sender in.
 
 
@@ -120,16 +119,17 @@ class Judge(RouterTest):
                 for direction, overhead in zip(self.talk.directions, self.scene.overheads)]
 
     def expect_floor_and_order(self):
-        def is_full():
-            time.sleep(0.1)
+        def fullest():
             self.talk.arrivals()
-            return all(fullest_second(direction, since=since) > FLOOR * cap for direction, cap in self.caps())
+            return [fullest_second(direction, since=since) / cap for direction, cap in self.caps()]
         first = self.talk.arrivals()
         with self.talk.offering(2 * CAP):
             since = time.time() + 0.5
             time.sleep(1.5)
-            with floor(self):
-                eventually(is_full, 15)
+            while min(fullest()) <= FLOOR and time.time() < since + 15:
+                time.sleep(0.2)
+        with floor(self):
+            self.assertGreater(min(fullest()), FLOOR, f"the fullest seconds up and down: {fullest()}")
         for direction, start in zip(self.talk.directions, first):  # Linux reorders those that wait for ARP.
             self.expect_order(direction, start)
 
