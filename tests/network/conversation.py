@@ -84,7 +84,7 @@ class Conversation:
         def keep_sending():
             due = time.monotonic()
             while not done.is_set():
-                due = max(due, time.monotonic() - 0.01) + 8 * LENGTH / bits_per_second
+                due = max(due, time.monotonic() - 0.03) + 8 * LENGTH / bits_per_second
                 time.sleep(max(0.0, due - time.monotonic()))
                 for direction in self.directions:
                     direction.send()

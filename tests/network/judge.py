@@ -127,8 +127,8 @@ class Judge(RouterTest):
             since = time.time() + 0.5
             time.sleep(1.5)
             while min(fullest()) <= FLOOR and time.time() < since + 15:
-                time.sleep(0.2)
-        with floor(self):
+                time.sleep(1)
+        with self.subTest("floor"), floor(self):
             self.assertGreater(min(fullest()), FLOOR, f"the fullest seconds up and down: {fullest()}")
         for direction, start in zip(self.talk.directions, first):  # Linux reorders those that wait for ARP.
             self.expect_order(direction, start)
