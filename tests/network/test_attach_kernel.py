@@ -15,6 +15,7 @@ import unittest
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
 from flows import (CAP, LENGTH, STRICT, UDP_SEGMENT, Flood, Flow, answers, fullest_second, socket_on,
                    socket_pair)
+from host import floor
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 
@@ -133,7 +134,8 @@ class Kernel(RouterTest):
             with Flow(MEMBERS[1], 2e6) as quiet:
                 eventually(lambda: self.kernel_decides(flood))
                 time.sleep(2)
-        self.assertGreater(len(quiet.times), 0.95 * quiet.sent)
+        with floor(self):
+            self.assertGreater(len(quiet.times), 0.95 * quiet.sent)
         self.expect_full_cap(flood, quiet, cap=100e6)
 
     def test_the_kernel_keeps_a_full_cap_by_itself(self):

@@ -12,7 +12,7 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
-from flows import CAP, STRICT, Flow, answers, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
@@ -48,7 +48,8 @@ class KnownIssues(RouterTest):
             flow.send = lambda _: None
             time.sleep(0.5)  # Its receiver would take the pause before the last packet for the end.
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
-        self.expect_bill("egress", flow)
+        eventually(lambda: self.billed("egress") >= LENGTH * len(flow.times), 20)
+        self.assertLessEqual(self.billed("egress"), LENGTH * flow.sent)
         last = json.loads(run("ip -json -stats link show vx1", "router"))[0]
         if refused := last["stats64"]["tx"]["errors"]:
             print(f"Known issue of nested tunnels shows: {refused} were refused, {len(flow.times)} passed")

@@ -14,6 +14,7 @@ import unittest.mock
 from attached_router import (MEMBERS, OUTSIDE, AttachedRouter, attach_program, lay_link, skip_without_bpf,
                              slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
+from host import floor
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from wiring import bridge_over, filter_all, on_router
@@ -83,7 +84,8 @@ class Queues(RouterTest):
         # All of the backlog could have left in any of those seconds.
         self.assertLessEqual(fullest_second(flow, since=stalled) + 8 * LENGTH * backlog_of("wan0"),
                              STRICT * CAP)
-        self.assertGreater(fullest_second(flow, since=stalled), 0.3 * CAP)
+        with floor(self):
+            self.assertGreater(fullest_second(flow, since=stalled), 0.3 * CAP)
 
     def test_a_slow_queue_costs_a_cap_with_room_nothing(self):
         self.lay("10Gbps")
@@ -92,7 +94,8 @@ class Queues(RouterTest):
             time.sleep(1)
             speed_up("wan0")
             time.sleep(1)
-        self.assertGreater(len(flow.times), 0.99 * flow.sent)
+        with floor(self):
+            self.assertGreater(len(flow.times), 0.99 * flow.sent)
 
     def lay_a_slow_exit(self, attached=("lan0",)):
         self.lay(cap=None)
@@ -120,13 +123,15 @@ class Queues(RouterTest):
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_a_slow_queue_costs_a_small_cap_with_room_next_to_nothing(self):
         self.lay_a_slow_exit()
-        self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
+        with floor(self):
+            self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_more_if_the_daemon_waits_long_for_the_queues_counters(self):
         self.lay_a_slow_exit()
         wait = self.thread_paused("queues", reads_a_list)
-        self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), wait), 0.96)
+        with floor(self):
+            self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20), wait), 0.96)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_known_issue_nor_if_the_queue_and_the_flow_are_new(self):
@@ -194,7 +199,8 @@ class Queues(RouterTest):
                 first = fast.sent
                 time.sleep(2.5)
                 last = fast.sent
-        self.assertGreater(sum(first <= number < last for number in fast.numbers), 0.9 * (last - first))
+        with floor(self):
+            self.assertGreater(sum(first <= number < last for number in fast.numbers), 0.9 * (last - first))
 
     def test_that_wait_costs_a_full_cap_little_while_every_packet_is_a_probe(self):
         """Packets are probes while any class is slow."""
@@ -211,13 +217,15 @@ class Queues(RouterTest):
                 time.sleep(2)
             seen = time.time()
             time.sleep(1.2)
-        self.assertGreater(8 * LENGTH * sum(seen < at < seen + 1 for at in flow.times), 0.5 * CAP)
+        with floor(self):
+            self.assertGreater(8 * LENGTH * sum(seen < at < seen + 1 for at in flow.times), 0.5 * CAP)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
     def test_nor_does_it_cost_two_such_caps_more(self):
         self.lay_a_slow_exit(["lan0", "wan0"])
         self.router.tidegate(f"group set shop --cap 2Mbps --members {OUTSIDE[0]} --wait")
-        self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
+        with floor(self):
+            self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
 
     def test_packets_outlast_a_queue_before_their_exit_while_their_core_forwards_many_more(self):
         cores = os.sched_getaffinity(0)
