@@ -35,6 +35,8 @@ A bridge with two veths looks the same whichever is the uplink. So three signs c
 
 Only a bridged TAP is then closed. Any other device may be the link to another router, whose members have paid there.
 
+A start also makes the time since the last stop a gap, if it finds a flaw, another program in front, or a port without programs that the barrier could not hold.
+
 A forgotten uplink is found by a default route in any table. One with only narrower routes, as to an exchange, looks like a members' link, and the manual says so.
 
 **Not built.** Refusing `uplinks` wherever a rule masquerades would refuse every host with Docker or libvirt. Reading the tracked connections for members was drafted, and dropped when the programs learnt to charge the source from before NAT.
@@ -47,7 +49,15 @@ Putting those flows into an empty flowtable of the barrier's would have needed n
 
 ## Many devices
 
-FIGURES
+One run with 1,000 TAPs on a bridge, and three reloads in it. The host took 0.02% of the processors' time.
+
+| step | time |
+| --- | --- |
+| From a first start until it is ready. A second of that is the wait for a lease | 2.0 s |
+| From the making of a TAP until its first packet passes | 0.07, 0.18 and 0.14 s |
+| The longest pause of a guest's traffic in a reload | 0.16, 0.20 and 0.14 s |
+| From `detach` until packets pass | 0.3 s |
+| Until `detach` ends | 105 s |
 
 - **A wrong guess.** Each attachment at tcx was expected to wait for an RCU grace period, so the plan was to use clsact for many TAPs. On Linux 7.3, a device's two first programs took 26 µs at tcx, and 870 µs at clsact. Only removing one waits. 0.5.0 spent its time in removing the trial program that it put on each hook, and that trial is now made only at clsact. Older kernels were not timed.
 - **The barrier.** Writing it with `nft` took 80 to 200 ms beside 200 TAPs, for each new device, and the layout and the programs took 7 ms. Its devices are now in named sets, which the daemon fills by netlink in one transaction. The rule set's generation tells its own changes from those of others, so it runs `nft` only after those.

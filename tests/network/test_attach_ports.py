@@ -222,6 +222,33 @@ class Router(PortsTest):
         self.router.start_server()
         eventually(lambda: self.gap_seconds() >= before + 3, 20)
 
+    def test_a_port_that_has_come_back_with_its_old_index_makes_the_time_since_the_stop_a_gap(self):
+        self.lay()
+        time.sleep(2)
+        before = self.gap_seconds()
+        self.stop()
+        index = made_on("router", lambda: socket.if_nametoindex("lan0"))
+        on_router("ip link delete lan0", f"ip link add lan0 index {index} up type veth peer name far",
+                  "ip link set far up")
+        time.sleep(3)
+        self.router.start_server()
+        eventually(lambda: self.gap_seconds() >= before + 3, 20)
+
+    def test_a_new_guest_and_a_planned_stop_leave_no_gap(self):
+        self.lay(cap=None)
+        bridge_the_uplink()
+        self.router.write_region(["tap*"])
+        self.start()
+        time.sleep(2)
+        before = self.gap_seconds()
+        self.stop()
+        with GuestFlow("tap0", MEMBERS[0], CAP / 10) as flow:
+            time.sleep(2)
+            self.router.start_server()
+            eventually(lambda: flow.times, 20)
+        self.expect_bill("egress", flow)
+        self.assertEqual(self.gap_seconds(), before)
+
     def test_a_container_on_a_macvlan_of_the_uplink_makes_the_time_before_the_start_a_gap(self):
         self.lay_uplink()
         time.sleep(2)

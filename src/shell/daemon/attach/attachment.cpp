@@ -135,12 +135,14 @@ void Attachment::keep_former_ports_closed() {
 }
 
 bool Attachment::has_been_open() const {
-  return !find_flaws(layout_).empty() || std::ranges::any_of(layout_.ports, [this](int port) {
-    return std::ranges::any_of(Hook::kSides, [&](Hook::Side side) {
-      const Hook hook{port, side};
-      return hook.own_program() ? !find_own_program(hook.first_id())
-                                : has_passed_barrier(layout_, layout_[port]);
-    });
+  const std::set<std::string> passed = ports_that_barrier_passes();
+  const auto was_open = [&](const Device& port, Hook::Side side) {
+    const Hook hook{port.index, side};
+    if (hook.own_program()) return !find_own_program(hook.first_id());
+    return passed.contains(port.name) || has_passed_barrier(layout_, port);
+  };
+  return !find_flaws(layout_).empty() || std::ranges::any_of(layout_.ports, [&](int port) {
+    return std::ranges::any_of(Hook::kSides, std::bind_front(was_open, std::cref(layout_[port])));
   });
 }
 

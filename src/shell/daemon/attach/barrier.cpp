@@ -121,7 +121,7 @@ std::string contents_of(const Fd& file) {
   return pread(file.get(), text.data(), text.size(), 0) == std::ssize(text) ? text : std::string();
 }
 
-enum class Run : std::uint8_t { kReal, kDry };
+enum class Run : std::uint8_t { kReal, kDry, kTerse };  // The last lists no elements of named sets.
 
 // All commands take effect together, or none does. Returns what nft prints.
 absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::kReal) {
@@ -136,10 +136,8 @@ absl::StatusOr<std::string> run_nft(const std::string& commands, Run run = Run::
     posix_spawn_file_actions_adddup2(&actions, output.get(), stream);
   std::string name = "nft";
   std::string option = "--file=-";
-  std::string terse = "--terse";  // Lists no elements of named sets.
-  std::string check = "--check";
-  const std::array<char*, 5> arguments{name.data(), terse.data(), option.data(),
-                                       run == Run::kDry ? check.data() : nullptr};
+  std::string mode = run == Run::kDry ? "--check" : "--terse";
+  const std::array<char*, 4> arguments{name.data(), option.data(), run == Run::kReal ? nullptr : mode.data()};
   pid_t child = 0;
   const int error = posix_spawnp(&child, name.c_str(), &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
@@ -165,11 +163,18 @@ absl::Status write(std::string_view first, const Barrier& barrier, std::string_v
       .status();
 }
 
+std::set<std::string> quoted_in(absl::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(text, '"');
+  std::set<std::string> quoted;
+  for (std::size_t i = 1; i < parts.size(); i += 2) quoted.insert(parts[i]);
+  return quoted;
+}
+
 // Empty unless both tables hold that text. One call of nft can list only one table.
 std::string list_tables_with(std::string_view text) {
-  const std::string routed = run_nft("list table inet tidegate").value_or("");
+  const std::string routed = run_nft("list table inet tidegate", Run::kTerse).value_or("");
   if (!absl::StrContains(routed, std::string(text))) return {};
-  const std::string bridged = run_nft("list table bridge tidegate").value_or("");
+  const std::string bridged = run_nft("list table bridge tidegate", Run::kTerse).value_or("");
   return absl::StrContains(bridged, std::string(text)) ? routed + bridged : std::string();
 }
 
@@ -189,12 +194,14 @@ EarlierBarrier read_barrier() {
   const std::string rules = list_tables_with(" drop");
   std::set<std::string> entries;
   for (const absl::string_view line : absl::StrSplit(rules, '\n')) {
-    if (!absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "iifname ")) continue;
-    const std::vector<std::string> parts = absl::StrSplit(line, '"');
-    for (std::size_t quoted = 1; quoted < parts.size(); quoted += 2) entries.insert(parts[quoted]);
+    if (absl::StartsWith(absl::StripLeadingAsciiWhitespace(line), "iifname ")) entries.merge(quoted_in(line));
   }
   return {{{entries.begin(), entries.end()}, absl::StrContains(rules, kForUplinks)},
           absl::StrContains(rules, "stamp ")};
+}
+
+std::set<std::string> ports_that_barrier_passes() {
+  return quoted_in(run_nft("list set inet tidegate policed").value_or(""));
 }
 
 bool has_barrier_tables() { return absl::StrContains(run_nft("list tables").value_or(""), " tidegate\n"); }

@@ -50,6 +50,9 @@ struct EarlierBarrier {
 };
 [[nodiscard]] EarlierBarrier read_barrier();
 
+// By their present names. It goes by indexes, which a new device can have been given too.
+[[nodiscard]] std::set<std::string> ports_that_barrier_passes();
+
 [[nodiscard]] bool has_barrier_tables();
 [[nodiscard]] absl::Status remove_barrier();
 

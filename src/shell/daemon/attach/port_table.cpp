@@ -149,6 +149,13 @@ void find_forgotten_uplinks(const Layout& layout, std::vector<Flaw>& flaws) {
 
 std::vector<Flaw> find_flaws(const Layout& layout) {
   std::vector<Flaw> flaws;
+  // That switch reads a device's frames before any hook, and passes its own TAPs by.
+  if (std::ranges::any_of(layout.devices(),
+                          [](const auto& entry) { return entry.second.name == "ovs-netdev"; })) {
+    flaws.push_back(
+        {"Open vSwitch's userspace datapath (ovs-netdev) takes packets past every port: use its "
+         "kernel datapath, or police on another machine"});
+  }
   for (const int index : layout.ports) {
     for (Rule* const rule : kRules) {
       std::optional<Flaw> flaw = rule(layout, layout[index]);
@@ -159,13 +166,6 @@ std::vector<Flaw> find_flaws(const Layout& layout) {
     }
   }
   if (layout.are_uplinks) find_forgotten_uplinks(layout, flaws);
-  // That switch reads a device's frames before any hook, and passes its own TAPs by.
-  if (std::ranges::any_of(layout.devices(),
-                          [](const auto& entry) { return entry.second.name == "ovs-netdev"; })) {
-    flaws.push_back(
-        {"Open vSwitch's userspace datapath (ovs-netdev) takes packets past every port: use its "
-         "kernel datapath, or police on another machine"});
-  }
   return flaws;
 }
 
