@@ -295,6 +295,21 @@ TEST_F(Verdicts, AMemberBehindNatPaysBothWaysAtAnUplink) {
               has({kPassed, kPassed}, {{ingress(kFirst), kLength}}));
 }
 
+TEST_F(Verdicts, AQueueThatTakesTheStampOffAMasqueradedPacketLeavesAGap) {
+  shared_.has_uplinks = true;
+  describe(2, kInner);
+  Published<bool>& is_timed = wrapped_at(shared_.exits, devices[2]).is_timed;
+  is_timed.set(true);
+  const std::uint64_t doubts = shared_.billing_doubts;
+  EXPECT_EQ(send({{program->side_in, kMember, kOutside, 1}, {program->side_out, kMember, kOutside, 2}}).time,
+            0);
+  EXPECT_EQ(shared_.billing_doubts, doubts);
+  EXPECT_EQ(send({{program->side_in, kMember, kOutside, 1}, {program->side_out, kRouter, kOutside, 2}}).time,
+            0);
+  EXPECT_GT(shared_.billing_doubts, doubts);
+  is_timed.set(false);
+}
+
 TEST_F(Verdicts, AnUplinkChargesAMembersAddressEvenIfASocketOfTheMachineSendsFromIt) {
   shared_.has_uplinks = true;
   EXPECT_THAT(

@@ -134,7 +134,7 @@ struct ExitState {
   Published<bool> bills;               // ...and its bill rests on its leaving by this device...
   Published<bool> bills_above;         // ...though a port above it makes that bill.
   Published<bool> explains_drops;      // It has lately billed, so all packets with receipts are traced.
-  Published<bool> has_guests;    // A container has sent from the machine's link address, as an ipvlan's does.
+  Address guest;  // A foreign source that has come with the machine's link address, as an ipvlan's does.
   Published<bool> needs_prints;  // Filters have erased the stamps of what comes out of this tunnel.
   Published<bool>
       shares_link;  // Somebody has sent by this port from another link address, as a macvlan does.

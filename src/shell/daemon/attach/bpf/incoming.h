@@ -127,7 +127,7 @@ bool is_plainly_forwarded(const Packet& packet, const Frame& frame) {
 }
 
 bool may_be_for_guest(const Packet& packet) {
-  return (packet.pkt_type == kForOtherHost || wrapped_at(shared().exits, packet.ifindex).has_guests.get()) &&
+  return (packet.pkt_type == kForOtherHost || has_guests(packet.ifindex) != 0) &&
          !has_trait(packet.ifindex, kBridged);
 }
 
@@ -154,8 +154,7 @@ int come_in_at_port(Packet& packet) {
   } else {
     if (Stamp::on(packet).is_own() && has_trait(packet.ifindex, kInner)) return kGoOn;
     // What is for a guest would meet no outgoing hook.
-    if (is_unpaid(packet) && packet.pkt_type == kForHost &&
-        !wrapped_at(shared().exits, packet.ifindex).has_guests.get() &&
+    if (is_unpaid(packet) && packet.pkt_type == kForHost && has_guests(packet.ifindex) == 0 &&
         must_pay_for_wireguard(&packet, words_of(frame)) == 0)
       return keep_unpaid(&packet, words_of(frame), /*takes_inner=*/1);
     remove_stamps(packet);

@@ -61,6 +61,15 @@ Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
   return stamp.read_address(source) ? Step::kDepart : Step::kDrop;
 }
 
+// Past a queue that goes by delivery times, an uplink could not tell whose packet NAT or a tunnel has hidden.
+Step pass_members_source(Packet& packet, const Frame& frame, Stamp stamp) {
+  if (shared().has_uplinks && wrapped_at(shared().exits, packet.ifindex).is_timed.get() &&
+      has_trait(packet.ifindex, kInner) &&
+      (!stamp.has_address(frame.header.source) || has_trait(packet.ifindex, kWraps)))
+    ++shared().billing_doubts;
+  return pass_on(packet);
+}
+
 // At an uplink, a member's address pays whoever sends from it, and a tunnel's packet only by its stamp.
 bool is_own_packet(Packet& packet, Frame& frame) {
   // The machine's own packets can come in again, from an IFB device or a veth. Routing would take their
@@ -100,7 +109,7 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
     return may_reach_machine ? pass_on(packet) : take_unpaid(packet, frame);
   }
   if (stamp.is(Stamp::kFromMember))
-    return is_port ? take_members_source(packet, frame, stamp) : pass_on(packet);
+    return is_port ? take_members_source(packet, frame, stamp) : pass_members_source(packet, frame, stamp);
   if (stamp.is_own() && is_own(frame.header.source) && (packet.sk == nullptr || is_own_packet(packet, frame)))
     return pass_on(packet);
   Stamp::remove_from(packet);

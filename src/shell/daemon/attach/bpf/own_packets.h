@@ -30,9 +30,20 @@ enum class LinkEnd : std::uint8_t { kReceiver = 0, kSender = ETH_ALEN };
   return wrapped_at(shared().own_link_addresses, scramble(link_address) >> 32U);
 }
 
+// Whether containers share the device's own link address. The source that showed it may have been a new one
+// of the machine's.
+extern "C" [[gnu::noinline]] int has_guests(unsigned device) {
+  const Address guest = wrapped_at(shared().exits, device).guest;
+  return guest.low != 0 && !is_own(guest);
+}
+
+inline void note_guest(const Packet& packet, const Address& source) {
+  if (has_guests(packet.ifindex) == 0) wrapped_at(shared().exits, packet.ifindex).guest = source;
+}
+
 // While no daemon runs, nothing tells the programs of the machine's new IP addresses.
 extern "C" [[gnu::noinline]] int may_have_new_address(__sk_buff* packet, unsigned end) {
-  if (!has_daemon_gone() || wrapped_at(shared().exits, packet->ifindex).has_guests.get()) return 0;
+  if (!has_daemon_gone() || has_guests(packet->ifindex) != 0) return 0;
   const std::uint64_t address = link_address(*packet, static_cast<LinkEnd>(end));
   return has_own_link_address(*packet, static_cast<LinkEnd>(end)) ||
          (address != 0 && place_of_own(address).get() == address);
@@ -41,7 +52,8 @@ extern "C" [[gnu::noinline]] int may_have_new_address(__sk_buff* packet, unsigne
 // Whether all that comes in at this port is for the machine, which can forward it only by an outgoing hook.
 [[nodiscard]] inline bool has_no_guests(const Packet& packet) {
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
-  return !exit.has_guests.get() && !exit.shares_link.get() && has_trait(packet.ifindex, kOnlyOwnFrames);
+  return has_guests(packet.ifindex) == 0 && !exit.shares_link.get() &&
+         has_trait(packet.ifindex, kOnlyOwnFrames);
 }
 
 // A new macvlan shows by its answers to ARP before the daemon finds it.
@@ -124,7 +136,7 @@ extern "C" [[gnu::noinline]] int is_sent_by_machine(__sk_buff* packet, FrameWord
   if (owner != Owner::kGuest && (has_own_source || may_be_new())) return 1;
   if (owner != Owner::kMachine && !stays_on_link(frame.header.destination) &&
       has_own_link_address(*packet, LinkEnd::kSender))
-    wrapped_at(shared().exits, packet->ifindex).has_guests.update(true);
+    note_guest(*packet, frame.header.source);
   return 0;
 }
 
