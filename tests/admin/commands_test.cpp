@@ -233,8 +233,20 @@ TEST_F(Commands, AGroupThatIsBroughtBackKeepsItsSerial) {
 // Every later version must open this file.
 TEST_F(Commands, RestoreOpensABackupOfTheFirstFormat) {
   const std::string stem = TIDEGATE_SOURCE_DIR "/tests/admin/fixtures/format-1";
-  succeed(fmt::format(
-      "tidegate restore '{0}.backup' --discard-later-changes && tidegate export | cmp - '{0}.csv'", stem));
+  succeed(fmt::format("tidegate restore '{0}.backup' --discard-later-changes", stem));
+  succeed(fmt::format("tidegate export | sed 's/,[a-z_]*$//' | cmp - '{}.csv'", stem));  // Less `last_row`.
+}
+
+TEST_F(Commands, ImportRefusesAnExportThatWasCutBetweenRows) {
+  succeed("for name in a b c; do tidegate group set $name --cap 10Mbps; done && tidegate export all.csv");
+  succeed("! head -n 3 all.csv | tidegate import - --replace 2>said && grep 'was cut short' said");
+  succeed("tidegate export | cmp - all.csv && grep -v ^b all.csv | tidegate import - --replace");
+}
+
+TEST_F(Commands, ImportNamesAnIgnoredColumnOfAddresses) {
+  const std::string file = "name,mode,ingress_cap,egress_cap,members,gateway\na,strict,1Gbps,1Gbps,,10.0.0.1";
+  EXPECT_THAT(succeed("echo '" + file + "' | tidegate import - 2>&1"), HasSubstr("'gateway' is ignored"));
+  EXPECT_THAT(call("POST", "/v1/import?dry_run=true", file).body, HasSubstr("ignored_address_columns"));
 }
 
 TEST_F(Commands, ChangeTheRoster) {

@@ -21,10 +21,10 @@ class Kinds : public LiveRegion {
   }
 
   static constexpr const char* kExport =
-      "name,mode,ingress_cap,egress_cap,members,shadow,ceilings,protected\n"
-      "acme,strict,20Mbps,blocked,10.0.0.0/24@7,false,10.0.0.9@7=blocked/unlimited,true\n"
-      "rest,strict,10Mbps,10Mbps,default:10.0.0.0/16,false,,false\n"
-      "storage,exempt,unlimited,unlimited,192.0.2.0/24,false,,false\n";
+      "name,mode,ingress_cap,egress_cap,members,shadow,ceilings,protected,last_row\n"
+      "acme,strict,20Mbps,blocked,10.0.0.0/24@7,false,10.0.0.9@7=blocked/unlimited,true,false\n"
+      "rest,strict,10Mbps,10Mbps,default:10.0.0.0/16,false,,false,false\n"
+      "storage,exempt,unlimited,unlimited,192.0.2.0/24,false,,false,true\n";
 };
 
 TEST_F(Kinds, SurviveAnExportAndABackupAndAreFoundByAddress) {

@@ -21,9 +21,9 @@ class Minimums : public LiveRegion {
   }
 
   static constexpr const char* kExport =
-      "name,mode,ingress_cap,egress_cap,members,shadow,minimums\n"
+      "name,mode,ingress_cap,egress_cap,members,shadow,minimums,last_row\n"
       "acme,strict,100Mbps,100Mbps,10.0.0.0/24 2001:db8::1@7,false,"
-      "10.0.0.9=40Mbps/5Mbps 2001:db8::1@7=40Mbps/none\n";
+      "10.0.0.9=40Mbps/5Mbps 2001:db8::1@7=40Mbps/none,true\n";
 };
 
 TEST_F(Minimums, SurviveAnExportAndABackupAndGoWithTheirAddresses) {

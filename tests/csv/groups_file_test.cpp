@@ -145,6 +145,59 @@ TEST(GroupsFile, NorDoesOneThatIsCutWithinALineChangeAnythingElseOfAGroup) {
   }
 }
 
+std::string marked_export() {
+  const ExtraColumns extra{.last_row = true};
+  std::string text = groups_header(extra);
+  for (const GroupDefinition& group : sample()) append_group(text, group, extra, group.name == "zeta");
+  return text;
+}
+
+TEST(GroupsFile, AnExportWithItsMarksIsWholeOrRefusedWhereverItIsCut) {
+  const std::string whole = marked_export();
+  EXPECT_THAT(problems_in(whole), IsEmpty());
+  for (std::size_t size = 0; size <= whole.size(); ++size) {
+    const GroupsFile file = read_groups(whole.substr(0, size));
+    EXPECT_TRUE(!file.problems.empty() || file.groups == sample()) << whole.substr(0, size);
+  }
+  EXPECT_THAT(problems_in(whole.substr(0, whole.find("zeta"))), ElementsAre(HasSubstr("was cut short")));
+}
+
+TEST(GroupsFile, AnEditedExportIsNotTakenForACutOne) {
+  const std::string whole = marked_export();
+  const std::string header = whole.substr(0, whole.find("acme"));
+  const std::string first = whole.substr(header.size(), whole.find("zeta") - header.size());
+  const std::string last = whole.substr(whole.find("zeta"));
+  const std::string typed = "new,strict,10Mbps,10Mbps,10.0.0.1\n";
+  for (const std::string& rows : {last, last + first, first + last + typed, first + typed, typed})
+    EXPECT_THAT(problems_in(header + rows), IsEmpty()) << rows;
+}
+
+Findings with_column(const std::string& title, const std::string& cell) {
+  return for_each_group("name," + title +
+                            ",mode,ingress_cap,egress_cap,members\na,,strict,10Mbps,10Mbps,\nb," + cell +
+                            ",strict,10Mbps,10Mbps,10.0.0.1\n",
+                        [](auto&&...) {});
+}
+
+TEST(GroupsFile, RefusesASecondColumnOfMembers) {
+  for (const char* title : {"members_v6", "members6", "IPv6", "IPv6 prefixes", "IP addresses", "Subnet 2"}) {
+    for (const char* cell : {"2001:db8:1::/64", "10.0.1.1-10.0.1.9", "2001:db8::1 (new)"}) {
+      const Findings found = with_column(title, cell);
+      ASSERT_EQ(found.problems.size(), 1) << title << cell;
+      EXPECT_THAT(to_string(found.problems[0]), HasSubstr(fmt::format("'{}' would have no cap", title)));
+    }
+    EXPECT_THAT(with_column(title, "yes").problems, IsEmpty());
+  }
+}
+
+TEST(GroupsFile, NamesEveryOtherIgnoredColumnThatHoldsAddresses) {
+  const Findings gateways = with_column("Gateway IP", "10.0.0.254");
+  EXPECT_THAT(gateways.problems, IsEmpty());
+  EXPECT_THAT(gateways.ignored_columns, ElementsAre("'Gateway IP'"));
+  EXPECT_THAT(with_column("", "2001:db8::/48").ignored_columns, ElementsAre("number 2"));
+  EXPECT_THAT(with_column("since", "2026-01-05 12:30:00 v1.2.3").ignored_columns, IsEmpty());
+}
+
 TEST(GroupsFile, ATypedFileNeedsNoLastLineEnd) {
   const std::string row = "strict,10Mbps,10Mbps,10.0.0.";
   EXPECT_THAT(problems_in(kHeader + "a," + row + "1"), IsEmpty());

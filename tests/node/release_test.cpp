@@ -22,7 +22,9 @@ TEST_P(ReleasedRegion, ResumesWithItsGroups) {
   const Program server(command("server", "s0"));
 
   EXPECT_TRUE(sink.gets_packet_via(ports[3]));
-  EXPECT_EQ(api(30s).get("/v1/export", {}).value(), read_small_file(released / "groups.csv").value());
+  const std::regex last_row(",[a-z_]*\n");  // Those releases' exports lack that column.
+  EXPECT_EQ(std::regex_replace(api(30s).get("/v1/export", {}).value(), last_row, "\n"),
+            read_small_file(released / "groups.csv").value());
   EXPECT_TRUE(api(30s).put_group(group_with_cap(Rate{10'000'000})).ok());
 
   // The server answers once it knows whose its records are.

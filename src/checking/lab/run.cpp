@@ -38,7 +38,7 @@ absl::StatusOr<std::vector<GroupDefinition>> groups_to_load(const Scenario& scen
       csv::for_each_group(answer.body, [&](std::size_t /*line*/, const GroupDefinition& group) {
         if (const auto found = wanted.find(group.name); found != wanted.end() && *found->second == group)
           wanted.erase(found);
-      });
+      }).problems;
   if (!problems.empty()) return absl::InternalError("the region's export: " + problems.front().cause);
   std::vector<GroupDefinition> groups;
   std::ranges::copy_if(scenario.groups, std::back_inserter(groups),

@@ -28,6 +28,7 @@ struct Load {
   std::vector<ImportRow> rows;
   std::vector<std::size_t> lines;  // Of each row. A backup has none.
   std::vector<csv::Problem> problems;
+  std::vector<std::string> ignored_columns;
   ImportMode mode = ImportMode::kMerge;
   bool allow_mass_delete = false;
   std::optional<ConfigVersion> backup_version;
@@ -40,10 +41,13 @@ absl::StatusOr<Load> read_csv(const Request& request) {
   TIDEGATE_ASSIGN(const bool replace, query_flag(request, "replace"));
   Load load{.mode = replace ? ImportMode::kReplace : ImportMode::kMerge};
   TIDEGATE_ASSIGN(load.allow_mass_delete, query_flag(request, "allow_mass_delete"));
-  load.problems = csv::for_each_group(request.body, [&load](std::size_t line, const GroupDefinition& group) {
-    load.rows.push_back({group.name, spec_of(group)});
-    load.lines.push_back(line);
-  });
+  csv::Findings found =
+      csv::for_each_group(request.body, [&load](std::size_t line, const GroupDefinition& group) {
+        load.rows.push_back({group.name, spec_of(group)});
+        load.lines.push_back(line);
+      });
+  load.problems = std::move(found.problems);
+  load.ignored_columns = std::move(found.ignored_columns);
   if (replace && load.rows.empty() && load.problems.empty()) {
     load.problems.push_back({0, "the file has no groups, so replacing with it would delete every one"});
   }
@@ -103,6 +107,7 @@ Json describe(const Load& load, const ImportPreview& preview, bool dry_run) {
             {"deleted", preview.deleted.size()},
             {"unchanged", preview.unchanged}};
   if (load.backup_version) json["backup_version"] = *load.backup_version;
+  if (!load.ignored_columns.empty()) json["ignored_address_columns"] = load.ignored_columns;
   if (!dry_run) return json;
   Json& differences = json["differences"] = Json::array();
   for (const auto& [action, groups] :
@@ -261,10 +266,11 @@ class Loader {
 absl::Status export_groups(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
   TIDEGATE_ASSIGN(const ConfigView view, current_view(link));
   const std::vector<GroupPtr> groups = sorted_by_name(view.groups);
-  csv::ExtraColumns extra;
+  csv::ExtraColumns extra{.last_row = !groups.empty()};
   for (const GroupPtr& group : groups) extra.add_for(*group);
   std::string text = csv::groups_header(extra);
-  for (const GroupPtr& group : groups) csv::append_group(text, definition_of(*group), extra);
+  for (const GroupPtr& group : groups)
+    csv::append_group(text, definition_of(*group), extra, group == groups.back());
   reply({.content_type = "text/csv", .body = std::move(text)});
   return absl::OkStatus();
 }

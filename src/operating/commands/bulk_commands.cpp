@@ -109,6 +109,11 @@ void run_load(const Load& load, http::Request request) {
   if (!http::status_of(response).ok()) report_refusal(load, response);
 
   const Json answer = Json::parse(response.body);
+  for (const Json& column : answer.value("ignored_address_columns", Json::array())) {
+    remark(fmt::format(
+        "{}: the column {} is ignored, though it holds addresses. Only those under members get a cap\n",
+        load.file, printable(cell(column))));
+  }
   if (load.dry_run) {
     load.target->json ? print(response.body) : print_differences(answer, load.all);
     if (answer.contains("warning")) throw CLI::RuntimeError(1);  // As the import would.

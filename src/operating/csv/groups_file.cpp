@@ -16,6 +16,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "config/group.h"
+#include "csv/address_columns.h"
 
 namespace tidegate::csv {
 namespace {
@@ -29,7 +30,8 @@ enum Cell : std::uint8_t {
   kShadow,
   kCeilings,
   kProtected,
-  kMinimums
+  kMinimums,
+  kLastRow
 };
 
 bool lists_members(const std::string& cell) {
@@ -49,15 +51,17 @@ absl::StatusOr<bool> parse_flag(const std::string& cell) {
 
 bool is_flag(const std::string& cell) { return parse_flag(cell).ok(); }
 
-constexpr std::array<Column, 9> kColumns{{{"name"},
-                                          {"mode"},
-                                          {"ingress_cap"},
-                                          {"egress_cap"},
-                                          {.name = "members", .in_every_row = true, .is_list = lists_members},
-                                          {.name = "shadow", .required = false, .is_flag = is_flag},
-                                          {.name = "ceilings", .required = false, .is_list = lists_rates},
-                                          {.name = "protected", .required = false, .is_flag = is_flag},
-                                          {.name = "minimums", .required = false, .is_list = lists_rates}}};
+constexpr std::array<Column, 10> kColumns{
+    {{"name"},
+     {"mode"},
+     {"ingress_cap"},
+     {"egress_cap"},
+     {.name = "members", .in_every_row = true, .is_list = lists_members},
+     {.name = "shadow", .required = false, .is_flag = is_flag},
+     {.name = "ceilings", .required = false, .is_list = lists_rates},
+     {.name = "protected", .required = false, .is_flag = is_flag},
+     {.name = "minimums", .required = false, .is_list = lists_rates},
+     {.name = "last_row", .required = false, .is_flag = is_flag}}};
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
@@ -192,6 +196,29 @@ void find_overlaps(GroupsFile& file) {
   }
 }
 
+// An export says in each row whether that is the last. Rows that someone has added say nothing.
+class EndMarks {
+ public:
+  [[nodiscard]] absl::Status note(const std::string& cell) {
+    const auto is_last = parse_flag(cell);
+    if (!is_last.ok()) return in_context(kColumns[kLastRow].name, is_last.status());
+    ++(cell.empty() ? unmarked_ : *is_last ? last_ : earlier_);
+    return absl::OkStatus();
+  }
+
+  // A row without a line end may have lost its mark to the cut.
+  [[nodiscard]] bool show_a_cut(std::string_view bytes) const {
+    const bool has_column = earlier_ > 0 || bytes.substr(0, bytes.find('\n')).ends_with(",last_row");
+    return has_column && last_ == 0 && unmarked_ <= (bytes.ends_with('\n') ? 0 : 1);
+  }
+
+ private:
+  std::size_t earlier_ = 0;
+  std::size_t last_ = 0;
+  std::size_t unmarked_ = 0;
+};
+
+// For the exports of 0.5.0 and earlier, which have no such marks.
 // Of a file whose rows are in order of name. Only `true` or `false` shows that a last cell is whole.
 bool may_be_a_cut_export(std::string_view bytes) {
   if (bytes.ends_with('\n') || !bytes.starts_with("name,mode,ingress_cap,egress_cap,members")) return false;
@@ -245,7 +272,9 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
   return members;
 }
 
-std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& read_group) {
+Findings for_each_group(std::string_view bytes, const GroupReader& read_group) {
+  EndMarks marks;
+  AddressColumns ignored;
   absl::flat_hash_map<std::string, std::size_t> line_of;
   std::size_t members = 0;
   std::string last_name;
@@ -260,38 +289,45 @@ std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& r
       return absl::InvalidArgumentError(
           fmt::format("name: {} is already on line {}", excerpt(group.name), known->second));
     }
+    TIDEGATE_TRY(marks.note(row.cells[kLastRow]));
+    TIDEGATE_TRY(ignored.note(row));
     members += group.members.size();
     is_sorted &= std::exchange(last_name, group.name) < group.name;
     read_group(row.line, std::move(group));
     return absl::OkStatus();
   };
   std::vector<Problem> problems = read_table(bytes, kColumns, read_row, is_meant_as_a_group);
+  if (problems.empty() && marks.show_a_cut(bytes)) {
+    problems.push_back({0,
+                        "this export was cut short, as no row has true under last_row. If you have left the "
+                        "last row out on purpose, write true there in any other row"});
+  }
   if (problems.empty() && is_sorted && may_be_a_cut_export(bytes)) {
     problems.push_back({line_of.size() + 1,
                         "this looks like an export that was cut short, as its last line has no end. Check "
                         "that it is whole; if it is, end the line"});
   }
-  return problems;
+  return {std::move(problems), ignored.titles()};
 }
 
 GroupsFile read_groups(std::string_view bytes) {
   GroupsFile file;
   file.problems = for_each_group(bytes, [&file](std::size_t line, GroupDefinition group) {
-    file.groups.push_back(std::move(group));
-    file.lines.push_back(line);
-  });
+                    file.groups.push_back(std::move(group));
+                    file.lines.push_back(line);
+                  }).problems;
   find_overlaps(file);
   std::ranges::sort(file.problems);
   return file;
 }
 
 std::string groups_header(ExtraColumns extra) {
-  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}{}{}\n",
+  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}{}{}{}\n",
                      extra.ceilings ? ",ceilings" : "", extra.protection ? ",protected" : "",
-                     extra.minimums ? ",minimums" : "");
+                     extra.minimums ? ",minimums" : "", extra.last_row ? ",last_row" : "");
 }
 
-void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra) {
+void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra, bool is_last) {
   std::string members;
   for (Prefix member : group.members) {
     if (length_of_mask(member)) member.spelled_length = true;
@@ -305,6 +341,7 @@ void append_group(std::string& text, const GroupDefinition& group, ExtraColumns 
   if (extra.ceilings) cells.emplace_back(ceilings);
   if (extra.protection) cells.emplace_back(group.is_protected.value_or(false) ? "true" : "false");
   if (extra.minimums) cells.emplace_back(minimums);
+  if (extra.last_row) cells.emplace_back(is_last ? "true" : "false");
   append_row(text, cells);
 }
 

@@ -11,7 +11,7 @@
 #include "csv/table.h"
 
 // The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow`, `ceilings`,
-// `protected` and `minimums`.
+// `protected`, `minimums` and `last_row`.
 namespace tidegate::csv {
 
 struct GroupsFile {
@@ -25,9 +25,14 @@ struct GroupsFile {
 
 using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>;
 
+struct Findings {
+  std::vector<Problem> problems;
+  std::vector<std::string> ignored_columns;  // The unknown ones that hold addresses.
+};
+
 // Hands over one group at a time, so that a large file need not be held parsed. Checks cells and repeated
 // names.
-[[nodiscard]] std::vector<Problem> for_each_group(std::string_view bytes, const GroupReader& read_group);
+[[nodiscard]] Findings for_each_group(std::string_view bytes, const GroupReader& read_group);
 
 // The whole file, also checked for members that overlap between its groups.
 [[nodiscard]] GroupsFile read_groups(std::string_view bytes);
@@ -40,6 +45,7 @@ struct ExtraColumns {
   bool ceilings = false;
   bool protection = false;
   bool minimums = false;
+  bool last_row = false;  // By which a reader knows that the file is whole.
 
   void add_for(const auto& group) {
     ceilings |= !group.ceilings.empty();
@@ -50,7 +56,7 @@ struct ExtraColumns {
 
 // The same a row at a time.
 [[nodiscard]] std::string groups_header(ExtraColumns extra);
-void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra);
+void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra, bool is_last = false);
 
 // A rate as a spreadsheet may write it, in a table with that separator.
 [[nodiscard]] absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator);

@@ -79,7 +79,8 @@ struct Lines {
 struct Header {
   std::size_t line = 0;
   char separator = ',';
-  std::vector<std::string> names;  // Folded.
+  std::vector<std::string> titles;
+  std::vector<std::string> names;  // The titles, folded.
 };
 
 std::optional<std::string> from_utf16(std::string_view bytes) {
@@ -145,7 +146,7 @@ Header find_header(Lines& lines, std::span<const Column> columns) {
       Splitter splitter(separator, 0);
       if (!splitter.feed_line(line)) continue;
       Header header{lines.number, separator, splitter.take_row().value_or(std::vector<std::string>{})};
-      for (std::string& name : header.names) name = fold(name);
+      for (const std::string& title : header.titles) header.names.push_back(fold(title));
       const std::size_t missing = missing_from(header, columns).size();
       if (missing == 0) return header;
       if (missing < missing_from(best, columns).size()) best = std::move(header);
@@ -234,13 +235,17 @@ class RowArranger {
           fmt::format("{} cells under a header of {}; put quotes round a cell that holds '{}'", cells.size(),
                       header_.names.size(), header_.separator));
     }
+    std::vector<OtherCell> others;
     for (std::size_t position = 0; position < cells.size(); ++position) {
       if (cells[position].empty() || std::ranges::count(positions_, position) > 0) continue;
       TIDEGATE_TRY(check_no_spill(position, cells[position], written > width_));
+      others.push_back({position, header_.titles[position], std::move(cells[position])});
     }
     if (holds_two_rows(text))
       return absl::InvalidArgumentError("a quote in this row is closed only in a later one");
-    return read_row(arrange(line, std::move(cells)));
+    Row row = arrange(line, std::move(cells));
+    row.others = std::move(others);
+    return read_row(row);
   }
 
   [[nodiscard]] bool looks_like_a_row(std::string_view line) const {

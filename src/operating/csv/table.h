@@ -31,10 +31,18 @@ struct Column {
   bool (*is_flag)(const std::string& cell) = nullptr;  // Likewise for a column of flags.
 };
 
+// A cell that is not empty, in a column that was not asked for.
+struct OtherCell {
+  std::size_t position = 0;  // From 0.
+  std::string_view title;    // Its column's, as the header spells it.
+  std::string text;
+};
+
 struct Row {
   std::size_t line = 0;            // Where it starts.
   std::vector<std::string> cells;  // Trimmed, in the order of the columns asked for. Empty if absent.
   char separator = ',';
+  std::vector<OtherCell> others;
 };
 
 // An error from it becomes a problem of the row's line.
