@@ -16,15 +16,20 @@ It lost ceilings, minimums, protection or shadow mode, and one that was cut in i
 A file with no last line end is now refused if it is otherwise as an export is: that very header, every cell, and rows in order of name. A last cell of `true` or `false` is whole, and passes.
 The test is `GroupsFile.NorDoesOneThatIsCutWithinALine*`. The cost is that a script which strips the last line end from an export with ceilings or minimums gets that message.
 
+## An export that is cut between two rows
+
+Such a file is byte for byte what `tidegate export | grep -v LAST` gives, so one of the two had to give way. An export now has a last column, `last_row`, which is `true` in one row.
+A file is refused if it has that column, no `true`, and no finished row with an empty cell there. The tests are `GroupsFile.AnExportWithItsMarks*`, which cuts at every byte, and `GroupsFile.AnEditedExport*`.
+
+| mark | why not |
+| --- | --- |
+| A last line, or a count in a comment | Readers of plain CSV meet a row that is no group |
+| A count in the header, or in each row | Every edit that adds or removes a row is refused. A count in each row also changes every line of a `diff` |
+| `true` in the last row, and nothing in the others | A script that filters an export and adds its own rows is refused. With `false`, the added rows show that the file is no mere beginning |
+
+**Cost.** Removing the last row, and adding none, needs a `true` elsewhere. An export no longer equals an earlier release's byte for byte. That of an empty region has no such column, as it would look like a cut after the header.
+
 ## Open
 
-An export that is cut at the end of a row is byte for byte what `tidegate export | grep -v LAST` gives, and 0.4.0 imports that on purpose. A typed file that is cut inside its last column is one that someone could have typed. `GroupsFile.KnownIssueAFileThatIsCut*` keeps this.
-These marks were worked out, and not built, as each breaks programs that follow 0.4.0's manual:
-
-| mark | what breaks |
-| --- | --- |
-| A last line, or a count | Readers of plain CSV meet a row that is no group |
-| A column that says `first`, `middle` or `last` | Removing the last group with `grep -v`, and comparing an export with an earlier one. The project's own tests do both kinds of thing |
-| Needless quotes in the first and last rows | The same, and `awk` reads those cells wrongly |
-
-A backup has a checksum, and `--replace` refuses to delete much.
+A file without that column, which is cut between rows or inside its last column, is one that someone could have typed. No reader can tell the two apart, and typed files must import. `GroupsFile.KnownIssueAFileThatIsCut*` keeps this.
+A script that writes files can add the column itself.

@@ -17,4 +17,4 @@ Those answers are now passed over, a gateway's 401, 403 and 413 deny only their 
 
 **An exact copy of a refusal** was still believed. Every answer now gives the call's `Idempotency-Key` back. If a refusal of a write lacks it, the client asks `/healthz` on the same path, and takes the refusal for a stranger's if that answer has the key (`ApiClient.AGatewaysCopy*`).
 A gateway may drop that header, so the command asks for the key in the body too, with `Prefer: key-in-body` (`test_a_copied_refusal_*`). Other callers get the bodies of 0.4.0, whose schema allows no more fields.
-Refusals from 0.4.0 are believed as before, at the cost of one more request: they are the same bytes as their copies (`ApiClient.KnownIssue*`). A gateway that forges the header too cannot be told from a replica, as it holds the token and sees all.
+Since 0.6.0 the question to `/healthz` is gone, and no refusal without the key is believed (`ApiClient.ARefusalWithout*`). So a true refusal by 0.4.0 ends with 3. A gateway that forges the header too cannot be told from a replica, as it holds the token and sees all.

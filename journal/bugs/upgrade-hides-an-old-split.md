@@ -19,11 +19,17 @@ An allocator that has one forks the history at its start, and whenever the list 
 | Servers load their table anew at `finish` | Every region would pay, and the caps would stay wrong until then |
 | Servers report a digest | It needs level 2, and a server's table has no names |
 
-## Open: the write is named, and not kept
+## The allocator stops and asks
+
+Naming the group in `status` came too late: the region had gone on, the message went at the next restart, and it did not say what the write was.
+Now an allocator exits when it first becomes current, if its log of level 1 has a refused write after such an import and no fork after that. It spells each write out. `--accept-lost-writes` lets it go on, and its fork tells later starts so.
+The tests are `OldSplit.AReplicaThatWouldLose*` and `OldSplit.NoReplicaServes*`. It also stops for writes that every allocator really refused, since the log looks the same.
+The reverse is not found: a write that an old allocator refused, and that the replay makes. Nothing is lost by it, and every write after the import would have to be listed.
+
+## Why the write cannot simply be kept
 
 Take two histories. In one, a0 had restarted before the import, so it committed that, and refused the write. In the other it had not, and acknowledged the write. That difference lay in the memory of a0's process, and the commands in both logs are the same.
-To make the write in both would move an address to a customer who was told no. To refuse the commit in both would lose an acknowledged import. So the operator decides. `TwoReplicas.KnownIssue*` keeps this.
-An allocator forgets the names if it restarts after a later snapshot. They stay in its log of messages.
+To make the write in both would move an address to a customer who was told no. To refuse the commit in both would lose an acknowledged import. So the operator decides.
 
 **No release can keep it.** Another model tried again, and found three things:
 

@@ -7,7 +7,6 @@
 #include "base/time.h"
 #include "client/token_file.h"
 #include "http/server.h"
-#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -21,11 +20,7 @@ class FakeReplica {
  public:
   explicit FakeReplica(http::Response answer, bool gives_keys_back = true) {
     http::Router router;
-    if (!gives_keys_back) {
-      answer.headers["idempotency-key"] = "";
-      router.add({"GET", "/healthz", http::Access::kPublic,
-                  [answer](const http::Request&, const http::Reply& reply) { reply(answer); }});
-    }
+    if (!gives_keys_back) answer.headers["idempotency-key"] = "";
     router.add({"DELETE", "/v1/groups/{name}", http::Access::kPublic,
                 [this, answer = std::move(answer)](const http::Request& request, const http::Reply& reply) {
                   const std::lock_guard lock(mutex_);
@@ -155,13 +150,12 @@ TEST(ApiClient, AGatewaysCopyOfAReplicasRefusalIsNotBelieved) {
   EXPECT_THAT(result().message(), HasSubstr("the change may or may not be saved"));
 }
 
-TEST(ApiClient, KnownIssueNorIfNoAnswerGivesTheKeyBack) {
+TEST(ApiClient, ARefusalWithoutTheCallsKeyLeavesAWriteUncertain) {
   FakeReplica gateway(http::error_response(absl::NotFoundError("there is no group called acme")),
                       /*gives_keys_back=*/false);
   ApiClient client = ApiClient::create({.endpoints = {gateway.url()}, .patience = 100ms}).value();
   const absl::Status result = client.delete_group("acme").status();
-  ASSERT_FALSE(result.ok());
-  known_issue::fails("gateway-answers-taken-as-own", [&] { EXPECT_TRUE(absl::IsUnavailable(result)); });
+  EXPECT_TRUE(absl::IsUnavailable(result)) << result;
 }
 
 // Its export takes as long as `probes` checks of its health. With none, it freezes as the export begins.

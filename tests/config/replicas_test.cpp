@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "config/commands.h"
-#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -69,7 +68,7 @@ TEST_P(TwoReplicas, BothCommitAnImportThoughOneHasSeenAHigherSlot) {
 }
 
 // The log of a split under 0.4.0: most replicas refused the commit as too early, and so took the last write.
-TEST_P(TwoReplicas, KnownIssueALogThatSplitEarlierReplicasReplaysAsTheirMajorityRanIt) {
+TEST_P(TwoReplicas, ALogThatSplitEarlierReplicasShowsTheWriteThatItsReplayLoses) {
   fill_a_page();
   commit(batch({put("brief", "")}));
   commit(batch({erase("brief")}));
@@ -79,10 +78,10 @@ TEST_P(TwoReplicas, KnownIssueALogThatSplitEarlierReplicasReplaysAsTheirMajority
     result.clear_more();  // As the importing replica of 0.4.0 answered.
     import.on_result(result);
   }
+  EXPECT_TRUE(running->import_doubts().check_no_write_is_lost().ok());
   commit(batch({put("acknowledged", to_string(Address::ipv4(kFirst + 0x10000)))}));
   ASSERT_GE(running->group_count(), 512) << "only writes that clash with the import are lost";
-  known_issue::fails("upgrade-hides-an-old-split",
-                     [&] { EXPECT_NE(running->find("acknowledged"), nullptr); });
+  EXPECT_EQ(running->import_doubts().check_no_write_is_lost().ok(), GetParam() > kFirstLevel);
 }
 
 wire::Command random_command(RandomChanges& random, const ConfigMachine& machine) {

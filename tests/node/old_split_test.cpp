@@ -7,8 +7,7 @@
 namespace tidegate::test {
 namespace {
 
-using testing::ElementsAre;
-using testing::HasSubstr;
+using testing::ContainsRegex;
 using testing::IsEmpty;
 
 constexpr std::uint32_t kImported = 0x64410000;
@@ -83,22 +82,37 @@ TEST_F(OldSplit, ServersLoadTheGroupsOfTheRestartedReplicas) {
   EXPECT_THAT(a(0).allocator->problems(now), IsEmpty());
 }
 
-TEST_F(OldSplit, AWriteThatMayBeLostIsNamedUntilARestartAfterTheUpgrade) {
+TEST_F(OldSplit, AReplicaThatWouldLoseAWriteStopsAndPrintsIt) {
   cut_acme_by_import(/*splits=*/true);
   write_clashing("late");
-  restart_allocators();
-  write_clashing("surely-refused");
-  wire::Command finish;
-  finish.set_raise_level(kSecondLevel);
-  commit(finish);
-  for (int replica = 0; replica < 3; ++replica) {
-    EXPECT_THAT(a(replica).allocator->problems(now),
-                ElementsAre(AllOf(HasSubstr(": late (from version"), Not(HasSubstr("surely")))));
+  const ConfigVersion version = a(1).allocator->applied_version();
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    start({allocators[0]});
+    run(2s);
+    EXPECT_FALSE(a(0).allocator);
+    EXPECT_THAT(std::string(std::exchange(a(0).exit_status, {}).message()),
+                ContainsRegex("PUT late; mode strict; ingress_cap .*; members 100.65.0.0$"));
   }
-  const ConfigVersion version = a(0).allocator->applied_version();
+  EXPECT_EQ(a(1).allocator->applied_version(), version) << "the others are as they were";
+}
+
+TEST_F(OldSplit, NoReplicaServesAfterAWholeRestartUntilTheLossIsAccepted) {
+  cut_acme_by_import(/*splits=*/true);
+  write_clashing("late");
+  kill(allocators);
+  start(allocators);
+  run(5s);
+  EXPECT_LE(std::ranges::count_if(allocators, [&](NodeId id) { return hosts.at(id).exit_status.ok(); }), 1);
+
+  start(allocators, {.accepts_lost_writes = true});
+  run(5s);
+  write_clashing("surely-refused");
+  EXPECT_EQ(cap_on_s0(), Rate{20 * kMbps});
+  wire::Command finish;
+  finish.set_raise_level(newest_level());
+  commit(finish);
   restart_allocators();
-  EXPECT_THAT(a(0).allocator->problems(now), IsEmpty());
-  EXPECT_EQ(a(0).allocator->applied_version(), version);
+  for (int replica = 0; replica < 3; ++replica) EXPECT_TRUE(a(replica).allocator) << a(replica).exit_status;
 }
 
 TEST_F(OldSplit, AnImportWithAllItsStepsRaisesNoDoubt) {

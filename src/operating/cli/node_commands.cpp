@@ -91,14 +91,18 @@ void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
   CLI::App& detaching = *app.add_subcommand(
       "detach", "Take a stopped server's programs off its devices, which then forward without caps");
   on_run(detaching, [arguments = add_node_options(detaching, Role::kServer)] { return detach(*arguments); });
-  const auto trust_disk = std::make_shared<bool>();
-  add_node_command(app, "allocator", "Run one allocator replica", Role::kAllocator,
-                   [=](const RegionFile& file, NodeId self) {
-                     return run_allocator(file, self, supervisor_of(self).get(), *trust_disk);
-                   })
-      .add_flag("--trust-disk", *trust_disk,
-                "After a disaster: serve although nobody can confirm that the running replicas hold every "
-                "acknowledged change. Any that they lack are lost");
+  const auto consent = std::make_shared<Consent>();
+  CLI::App& allocator =
+      add_node_command(app, "allocator", "Run one allocator replica", Role::kAllocator,
+                       [=](const RegionFile& file, NodeId self) {
+                         return run_allocator(file, self, supervisor_of(self).get(), *consent);
+                       });
+  allocator.add_flag(
+      "--trust-disk", consent->trust_disk,
+      "After a disaster: serve although nobody can confirm that the running replicas hold every "
+      "acknowledged change. Any that they lack are lost");
+  allocator.add_flag("--accept-lost-writes", consent->accepts_lost_writes,
+                     "After an upgrade from 0.4.0: go on without the writes that the last start printed");
 }
 
 }  // namespace tidegate

@@ -186,20 +186,6 @@ absl::StatusOr<http::Response> ApiClient::send_while_alive(http::Request& reques
   return response.get();
 }
 
-// A replica gives a call's key back. But one of 0.4.0 does not, so a refusal
-// without the key is doubted only if another answer on this path has it.
-bool ApiClient::is_copied_refusal(const http::Request& write, const http::Response& response) {
-  const std::string& key = write.headers.at("idempotency-key");
-  if (response.status / 100 != 4 || response.status == 413 || http::gives_key_back(key, response))
-    return false;
-  const auto other =
-      connections_[current_]->send({.method = "GET",
-                                    .path = "/healthz",
-                                    .headers = {{"idempotency-key", key}, {"prefer", http::kKeyInBody}}},
-                                   options_.attempt);
-  return other.ok() && http::gives_key_back(key, *other);
-}
-
 absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
                                                    std::optional<std::chrono::milliseconds> attempt) {
   request.headers["authorization"] = "Bearer " + options_.token;
@@ -214,7 +200,10 @@ absl::StatusOr<http::Response> ApiClient::exchange(http::Request request,
     if (attempt) prefer_ready();
     auto response = attempt ? send_while_alive(request, *attempt)
                             : connections_[current_]->send(request, options_.attempt);
-    if (write && response.ok() && http::is_own_error(*response) && is_copied_refusal(request, *response))
+    // A replica gives a call's key back, so a refusal without it may be a gateway's copy of an earlier one.
+    if (write && response.ok() && response->status / 100 == 4 && response->status != 413 &&
+        http::is_own_error(*response) &&
+        !http::gives_key_back(request.headers.at("idempotency-key"), *response))
       response->body.clear();
     std::optional<absl::Status> setback = setback_in(response, write);
     if (!setback && failures.may_be_saved() && !speaks_for_the_key(response))

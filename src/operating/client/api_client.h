@@ -118,8 +118,6 @@ class ApiClient {
   [[nodiscard]] absl::StatusOr<http::Response> send_while_alive(http::Request& request,
                                                                 std::chrono::milliseconds attempt);
 
-  [[nodiscard]] bool is_copied_refusal(const http::Request& write, const http::Response& response);
-
   ClientOptions options_;
   std::vector<std::unique_ptr<http::Connection>> connections_;  // By endpoint.
   std::size_t current_ = 0;                                     // The one that answered last.

@@ -44,6 +44,10 @@ struct ReplicaOptions {
   std::int64_t unix_ms = 0;     // The wall clock at the start, for leap().
   Duration region_time_wait{};  // How long new groups may wait for a better time than that.
 
+  // Lets the replica go on though its replay of a log of 0.4.0 drops writes. Off, as those may have been
+  // acknowledged. Turn it on once it has printed them. See journal/bugs/upgrade-hides-an-old-split.md.
+  bool accepts_lost_writes = false;
+
   // What an earlier process had applied, by the machine's memory. It can only show that the disk is old.
   Index last_applied = 0;
 

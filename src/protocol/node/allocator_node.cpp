@@ -54,6 +54,7 @@ class AllocatorNode::Parts {
         housekeeper(now, options, config, lease, std::bind_front(&Parts::submit, this)) {
     slices.set_shards(shards);
     lease.set_trusts_disk(options.trust_disk);
+    checks_replay = !options.accepts_lost_writes;
     lease.set_attester(std::bind_front(&Attester::attest_if_recent, &attester));
   }
 
@@ -70,7 +71,9 @@ class AllocatorNode::Parts {
     if (config.version() != applied_version) apply_config(now);
     if (std::exchange(leader, replica.leader()) != leader) housekeeper.note_election(now);
     current = replica.is_current() && (current || applied_version == config.version());
-    if (current) split_watch.note_current();
+    if (current && std::exchange(checks_replay, false) && config.region().level == kFirstLevel)
+      halt.Update(config.import_doubts().check_no_write_is_lost());
+    current = current && halt.ok();
     lease.set_consensus(now, current, leader);
     housekeeper.set_consensus(now, current, leader == id);
     share_owner_lease(now);
@@ -192,7 +195,8 @@ class AllocatorNode::Parts {
   AllocatorFilter filter;
   LossGuard loss_guard;
   Housekeeper housekeeper;
-  absl::Status too_old;  // For the level that another node has shown.
+  absl::Status halt;  // Why it must not go on: another node has shown an unknown level, or a write is lost.
+  bool checks_replay = true;
 
   Instant next_placement_check = kLongAgo;
 
@@ -231,8 +235,8 @@ AllocatorNode::~AllocatorNode() = default;
 
 bool AllocatorNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
   if (!parts_->filter.admits(now, parts_->standing(), from, message)) return false;
-  parts_->too_old.Update(check_level_known("the region", message.level()));
-  return parts_->too_old.ok();
+  parts_->halt.Update(check_level_known("the region", message.level()));
+  return parts_->halt.ok();
 }
 
 void AllocatorNode::stamp(wire::Envelope& message) const {
@@ -249,13 +253,12 @@ std::vector<std::string> AllocatorNode::problems(Instant now) const {
                     outsiders);
   if (const absl::Status& loss = parts_->loss_guard.status(); !loss.ok()) lines.emplace_back(loss.message());
   if (auto split = parts_->split_watch.problem(now, parts_->id)) lines.push_back(*std::move(split));
-  if (auto writes = parts_->split_watch.doubted_writes()) lines.push_back(*std::move(writes));
   parts_->slice_loads.add_problems(now, lines);
   return lines;
 }
 
 const absl::Status& AllocatorNode::failure() const {
-  if (!parts_->too_old.ok()) return parts_->too_old;
+  if (!parts_->halt.ok()) return parts_->halt;
   return parts_->filter.failure().ok() ? parts_->replica.failure() : parts_->filter.failure();
 }
 

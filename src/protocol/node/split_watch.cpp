@@ -36,16 +36,4 @@ std::optional<std::string> SplitWatch::problem(Instant now, NodeId self) const {
                      to_string(self), names);
 }
 
-std::optional<std::string> SplitWatch::doubted_writes() const {
-  std::string names;
-  for (const auto& [group, version] : config_.import_doubts().refused())
-    names += fmt::format(" {} (from version {})", group.empty() ? "an import or a batch" : group, version);
-  if (names.empty() || !has_served_first_level_) return std::nullopt;
-  return fmt::format(
-      "the earlier release may have acknowledged writes that clash with the import at version {}, and are "
-      "not "
-      "in force; see docs/recovery.md:{}",
-      config_.import_doubts().version(), names);
-}
-
 }  // namespace tidegate

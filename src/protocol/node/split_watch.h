@@ -10,8 +10,8 @@
 
 namespace tidegate {
 
-// Finds the replicas whose configuration differs from this one's at the same version, and names the writes
-// that an earlier difference may have cost. It only tells the operator, who alone can say what is right.
+// Finds the replicas whose configuration differs from this one's at the same version. It only tells the
+// operator, who alone can say what is right.
 class SplitWatch {
  public:
   explicit SplitWatch(const ConfigMachine& config) : config_(config) {}
@@ -21,10 +21,6 @@ class SplitWatch {
 
   void note(Instant now, NodeId peer, const wire::Presence& presence);
   [[nodiscard]] std::optional<std::string> problem(Instant now, NodeId self) const;
-
-  // Only a process that has been current at level 1 names them. So a restart after the upgrade ends that.
-  void note_current() { has_served_first_level_ |= config_.region().level < kSecondLevel; }
-  [[nodiscard]] std::optional<std::string> doubted_writes() const;
 
  private:
   struct Peer {
@@ -38,7 +34,6 @@ class SplitWatch {
 
   const ConfigMachine& config_;
   std::map<NodeId, Peer> peers_;
-  bool has_served_first_level_ = false;
 };
 
 }  // namespace tidegate

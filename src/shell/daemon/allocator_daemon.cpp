@@ -60,11 +60,11 @@ class AllocatorDaemon {
 
   // Replaces the names that start() needs by addresses. False if the allocator has been stopped meanwhile.
   [[nodiscard]] bool wait_for_names(RegionFile& file);
-  absl::Status start(const RegionFile& file, bool trust_disk);
+  absl::Status start(const RegionFile& file, Consent consent);
   absl::Status run();
 
  private:
-  absl::Status open_node(const RegionFile& file, bool trust_disk);
+  absl::Status open_node(const RegionFile& file, Consent consent);
   absl::Status open_admin_port(const RegionFile& file);
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void post(NodeTask task);
@@ -110,31 +110,32 @@ bool AllocatorDaemon::wait_for_names(RegionFile& file) {
   return process_.wait_for_own_names(names);
 }
 
-absl::Status AllocatorDaemon::start(const RegionFile& file, bool trust_disk) {
+absl::Status AllocatorDaemon::start(const RegionFile& file, Consent consent) {
   TIDEGATE_ASSIGN(const RegionFile::Allocator entry, file.allocator(self_));
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_, ControlPort::open(loop_, file, self_, process_.faults(),
                                               std::bind_front(&AllocatorDaemon::receive, this)));
-  TIDEGATE_TRY(open_node(file, trust_disk));
+  TIDEGATE_TRY(open_node(file, consent));
   monitor_ = Monitor::start(MonitorHost<AllocatorNode>{
       self_, file.directory_of(self_), std::bind_front(&AllocatorDaemon::post, this), &control_->transport(),
       [this] { return counters(); }, api_urls(file),
       [this](Instant now) { return look_for_problems(now, *node_, problems(now)); }, /*last_stalled=*/{},
-      trust_disk});
+      consent.trust_disk});
   TIDEGATE_TRY(open_admin_port(file));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();
 }
 
-absl::Status AllocatorDaemon::open_node(const RegionFile& file, bool trust_disk) {
+absl::Status AllocatorDaemon::open_node(const RegionFile& file, Consent consent) {
   const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   consensus::ReplicaOptions options{.self = self_,
                                     .seed = random_seed(),
                                     .peers = file.allocator_ids(),
-                                    .trust_disk = trust_disk,
+                                    .trust_disk = consent.trust_disk,
                                     .latecomers_wait = 5s,  // An operator starts them one by one.
                                     .unix_ms = unix_ms,
                                     .region_time_wait = 1s,
+                                    .accepts_lost_writes = consent.accepts_lost_writes,
                                     .snapshot_check_gap = 10s};
   memory_.emplace(self_, file.allocator(self_)->control);
   options.last_applied = memory_->get();
@@ -258,12 +259,12 @@ void AllocatorDaemon::review(Instant now) {
 
 }  // namespace
 
-absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor, bool trust_disk) {
+absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor, Consent consent) {
   tune_malloc();
   AllocatorDaemon daemon(self, supervisor);
   RegionFile resolved = file;
   if (!daemon.wait_for_names(resolved)) return absl::OkStatus();
-  TIDEGATE_TRY(daemon.start(resolved, trust_disk));
+  TIDEGATE_TRY(daemon.start(resolved, consent));
   return daemon.run();
 }
 

@@ -10,8 +10,13 @@ namespace tidegate {
 // `supervisor` is null outside a loopback cluster.
 [[nodiscard]] absl::Status run_server(const RegionFile& file, NodeId self, Supervisor* supervisor);
 
-// For `trust_disk`, see consensus::ReplicaOptions.
+// The risks that the operator has agreed to. See consensus::ReplicaOptions.
+struct Consent {
+  bool trust_disk = false;
+  bool accepts_lost_writes = false;
+};
+
 [[nodiscard]] absl::Status run_allocator(const RegionFile& file, NodeId self, Supervisor* supervisor,
-                                         bool trust_disk);
+                                         Consent consent);
 
 }  // namespace tidegate

@@ -85,6 +85,7 @@ void plan_command(const ConfigState& state, PlannedCommand& planned) {
   wire::Command& command = planned.command;
   planned.plan = planner_for(state).plan(command);
   if (uses_key(command) && !command.key_names_call()) planned.fingerprint = fingerprint(command);
+  if (state.fleet.region.level == kFirstLevel) return;  // ImportDoubts may have to spell the groups out.
   if (command.has_groups()) wire::GroupChanges().Swap(command.mutable_groups());
   if (command.stage().has_add()) wire::GroupChanges().Swap(command.mutable_stage()->mutable_add());
 }
