@@ -168,8 +168,8 @@ TEST(GroupsFile, AnEditedExportIsNotTakenForACutOne) {
   const std::string first = whole.substr(header.size(), whole.find("zeta") - header.size());
   const std::string last = whole.substr(whole.find("zeta"));
   const std::string typed = "new,strict,10Mbps,10Mbps,10.0.0.1\n";
-  for (const std::string& rows : {last, last + first, first + last + typed, first + typed, typed})
-    EXPECT_THAT(problems_in(header + rows), IsEmpty()) << rows;
+  const std::array edits{last, last + first, first + last + typed, first + typed, typed};
+  for (const std::string& rows : edits) EXPECT_THAT(problems_in(header + rows), IsEmpty()) << rows;
 }
 
 Findings with_column(const std::string& title, const std::string& cell) {
