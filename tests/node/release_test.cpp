@@ -36,7 +36,7 @@ TEST_P(ReleasedRegion, ResumesWithItsGroups) {
   })) << listed;
 }
 
-INSTANTIATE_TEST_SUITE_P(, ReleasedRegion, testing::Values("0.2.0", "0.3.0"));
+INSTANTIATE_TEST_SUITE_P(, ReleasedRegion, testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0"));
 
 }  // namespace
 }  // namespace tidegate

@@ -170,8 +170,11 @@ TEST(Fixtures, ALogWithAPlannedImportOpensWhole) {
 }
 
 // Each with the serial that it gave bolt.
-constexpr std::array<std::pair<const char*, std::uint64_t>, 2> kLaterReleases{
-    {{"release-0.2.0", 4}, {"release-0.3.0", 117'927'157'235'717}}};
+constexpr std::array<std::pair<const char*, std::uint64_t>, 4> kLaterReleases{
+    {{"release-0.2.0", 4},
+     {"release-0.3.0", 117'927'157'235'717},
+     {"release-0.4.0", 117'935'489'875'973},
+     {"release-0.5.0", 117'935'490'662'405}}};
 
 void expect_groups_of_a_later_release(const ConfigView& view, std::uint64_t serial) {
   EXPECT_THAT(lines_of(view),

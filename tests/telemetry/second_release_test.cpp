@@ -1,4 +1,4 @@
-// The telemetry that releases 0.2.0 and 0.3.0 wrote. The README beside it says how.
+// The telemetry that releases 0.2.0 and later wrote. The README beside it says how.
 
 #include <gmock/gmock.h>
 
@@ -77,7 +77,9 @@ TEST_P(ReleasedTelemetry, AReplicasLogOfMembersOpensWholeAndTakesSettings) {
 
 INSTANTIATE_TEST_SUITE_P(, ReleasedTelemetry,
                          testing::Values(Release{"release-0.2.0", 1, 4},
-                                         Release{"release-0.3.0", 117'927'157'235'713, 117'927'157'235'717}));
+                                         Release{"release-0.3.0", 117'927'157'235'713, 117'927'157'235'717},
+                                         Release{"release-0.4.0", 117'935'489'875'969, 117'935'489'875'973},
+                                         Release{"release-0.5.0", 117'935'490'662'401, 117'935'490'662'405}));
 
 }  // namespace
 }  // namespace tidegate::telemetry
