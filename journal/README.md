@@ -52,6 +52,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [pauses](pauses.md): An admitted packet has a deadline, in case the process is paused before it is sent.
 - [stopped-clocks](stopped-clocks.md): Reminders tell a paused virtual machine that its clock has stood still.
 - [outage-policy](outage-policy.md): When a server goes by the region's standing policy, when it is ready, and why those seconds are gaps.
+- [binding-changes](binding-changes.md): A saved change is called binding only once every server has it, and enough have it on their disks.
 - [planned-stop](planned-stop.md): A server fails readiness before it stops forwarding, and how BIRD follows that.
 
 ## Configuration and storage

@@ -125,3 +125,5 @@ Neither keeps the cap where one server had the change in force, since all of an 
 | Removals and deletions | Open. The server would have to drop all traffic in no group for the rest of the outage, or keep a second table of addresses. If the removal stands, that table would charge a customer's cap for an address that is no longer theirs, on a server that shows the version without it | `KnownIssuePassesOnARemoval*` |
 
 The cost is that a switch to shadow which stands is withheld too, so that group is still capped on such a server.
+
+**The answer can differ, though the traffic cannot.** In all these cases a server lacks the undoing, so that is [not called binding](../binding-changes.md). The tests named `KnownIssue*` above are now `*BeforeItsUndoingIsCalledBinding`.

@@ -17,4 +17,4 @@
 **What is left.** The machine may have rebooted. No witness's disk may have the change: all servers were off or cut off, or those that had it crashed within the 200 ms between the leader's polls, or are on old disks too.
 The disks in reach are then those of a region that stopped before the change, where one allocator must do. A second allocator ends it.
 To close it, changes would have to wait for a witness, so that none could be made while all servers are down, or a lone allocator would have to stay silent.
-The test is `LoneOldReplica.KnownIssueUndoesNoCutThatNoServerHeardOf`.
+Neither was built. Such a change is now [not called binding](../binding-changes.md), and one that is cannot be undone so: `SoundDisks/CutOnFailingDisks.*`.

@@ -1,6 +1,6 @@
 # mended-disk-follows-withdrawn-policy: a disk that had failed for a while brought a policy back
 
-Mended, but for a reboot. It is a case of [withdrawn-policy-comes-back](withdrawn-policy-comes-back.md), and 0.4.0 has it too.
+It is a case of [withdrawn-policy-comes-back](withdrawn-policy-comes-back.md), and 0.4.0 has it too.
 
 **Found by** the tester of the fixes to leases (a model).
 
@@ -15,7 +15,6 @@ That also covers a crash before the sync, and a disk that is emptied or put back
 
 **Cost.** One file in `/dev/shm` for each server, which the control thread writes anew for each batch of changes.
 
-**What is left.** After a real reboot, a disk that took no write from some moment on is byte for byte that of a server which lost power at that moment, and must follow the policy. What the last process knew is gone with the memory.
-`status` names the failing disk meanwhile. The test is `StandingPolicy.KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile`.
+**After a real reboot,** a disk that took no write from some moment on is byte for byte that of a server which lost power at that moment. So such a server [follows no policy until it has had a proof](withdrawn-policy-comes-back.md): `StandingPolicy.StaysWithdrawnOnADiskThatFailedMeanwhile`.
 
 **A wrong guess.** To keep only the version in memory would stop a zone that is killed under many writes, as the deltas on its disks would not reach that version.

@@ -28,3 +28,5 @@ A second allocator is needed if no server has the last write, which may have bee
 | Note a version only once a witness has it as stable | A crash would undo a block that had been in force for 200 ms |
 | Have the allocator apply its entry on a server's word | A server does not know the entry's term, and a later leader may have replaced it |
 | Sync the allocator's stable index at once | A second sync for each change, which only narrows the race |
+
+**Later.** A server that has rebooted now [follows no policy without a proof](withdrawn-policy-comes-back.md). So the policy's part of this page holds only for crashes of processes, and its tests are `CrashAfterALargeChange.*` and `*IsFollowedAfterACrashOfAllNodes*`.

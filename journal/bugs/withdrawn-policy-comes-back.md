@@ -1,6 +1,6 @@
 # withdrawn-policy-comes-back: a restarted server obeyed an older table's outage policy
 
-Mended, but for a server that reboots on a disk from when the policy stood. On real processes, a strict cap got 133% for as long as a partition lasted, though the policy was `stop`.
+On real processes, a strict cap got 133% for as long as a partition lasted, though the policy was `stop`.
 
 1. The policy is set to `even-shares`, and then back to `stop`. Every server applies that.
 2. One zone of three is cut off, and restarts. Its allocator has the last change in its log, but no longer knows that it was committed. An allocator that had missed the change, or is on an old disk, does as well.
@@ -17,8 +17,12 @@ It was found by chance: after a cold start with two zones of three, `status` nam
 The record [now holds every version](restart-under-policy-undoes-block.md). A server without one follows no policy, unless it has had a proof: `StandingPolicy.NorIfTheServerHasLostItsDisk`.
 So a server on an empty disk that can prove nothing stays stopped.
 
-**What is left.** A disk from an image is, byte for byte, that of a server which was off since the image was taken, and which must follow the policy. Only the first option above would close that, and it would stop every server that restarts in such an outage.
-The test is `StandingPolicy.KnownIssueNorIfItsDiskIsFromWhenThePolicyStood`.
+**After a reboot.** A disk from an image is, byte for byte, that of a server which was off since the image was taken. Stopping is safe in both histories.
+So the first option now applies after a reboot, and only then: the copy in `/dev/shm` says whether the record has had a proof since. Without that mark, a second restart would have believed what the first had copied from the old disk.
+The tests are `StandingPolicy.ThatWasWithdrawnDoesNotComeBackWithADisk*` and `*IsFollowedAfterARebootOnly*`.
+
+**Cost.** A zone that reboots while it is cut off forwards nothing until it has a proof or an override. Five tests had asked for the policy after a reboot, and now restart only the processes.
+The simulator's schedules set no policy, so they are as before. A time limit on the record was weighed too: it rests on wall clocks, and the policy would still return within it.
 
 **What the argument did not cover.** Two other models checked it. It holds only after a reboot, and only for a disk that has a record.
 

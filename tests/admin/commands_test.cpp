@@ -140,6 +140,15 @@ TEST_F(Commands, NameTheStragglerAndOutliveTheLeader) {
   refuse("tidegate group get acme --timeout 0.1", 3);
 }
 
+TEST_F(Commands, JsonGivesTheServersAsLongToAnswerAsTextDoes) {
+  fault("pause", "s1");
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_THAT(succeed("tidegate group set acme --cap 10Mbps --json"), ContainsRegex("\"binding\": ?false"));
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 150ms) << "a server reports every 100 ms";
+  fault("resume", "s1");
+  EXPECT_THAT(succeed("tidegate rollout --wait --json"), ContainsRegex("\"binding\": ?true"));
+}
+
 TEST_F(Commands, PassOverAFrozenReplica) {
   fault("pause", "a0");
   EXPECT_THAT(succeed("timeout 60 tidegate export --timeout 30"), HasSubstr("ingress_cap"));

@@ -6,6 +6,7 @@ namespace tidegate::test {
 namespace {
 
 TEST_F(StandingPolicy, SurvivesRestartsOfTheRegionAndOfAServerInTheOutage) {
+  s(0).has_memory = true;
   snapshot_after_bytes = 1;
   found_with(kEvenShares);
   start(all);
@@ -19,6 +20,7 @@ TEST_F(StandingPolicy, SurvivesRestartsOfTheRegionAndOfAServerInTheOutage) {
 }
 
 TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
+  s(0).has_memory = true;
   leave_s0_with_a_replica_that_is_behind();
   drop_s0s_last_changes();
   start({server_id(0)});
@@ -30,6 +32,7 @@ TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithAnOlderTable) {
 }
 
 TEST_F(StandingPolicy, NorIfTheServersRecordIsWhole) {
+  s(0).has_memory = true;
   leave_s0_with_a_replica_that_is_behind();
   restart_s0_beside_a2();
   EXPECT_EQ(offer(kMember), 0);
@@ -48,6 +51,7 @@ TEST_F(StandingPolicy, NorIfTheServerHasLostItsDisk) {
 }
 
 TEST_F(StandingPolicy, NorIfTheServerWasDownForAsLongAsItStood) {
+  s(0).has_memory = true;
   found_with(kStop);
   kill({server_id(0)});
   set_policy(kEvenShares);
@@ -62,17 +66,18 @@ TEST_F(StandingPolicy, NorIfTheServerWasDownForAsLongAsItStood) {
 }
 
 // Its disk and all that it reaches are as they would be if it had been off since the image was taken.
-TEST_F(StandingPolicy, KnownIssueNorIfItsDiskIsFromWhenThePolicyStood) {
+TEST_F(StandingPolicy, ThatWasWithdrawnDoesNotComeBackWithADiskFromWhenItStood) {
   found_with(kEvenShares);
   const auto image = s(0).records;
   isolate({allocator_id(2)});
   run(2s);
   set_policy(kStop);
   s(0).records = image;
-  restart_s0_beside_a2();
-  const std::uint64_t bits = offer(kMember);
-  EXPECT_LE(bits, kCap / 3);
-  known_issue::fails("withdrawn-policy-comes-back", [&] { EXPECT_EQ(bits, 0); });
+  s(0).has_memory = true;  // It is empty, as after a reboot. The second process finds what the first left.
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_s0_beside_a2();
+    EXPECT_EQ(offer(kMember), 0);
+  }
 }
 
 TEST_F(StandingPolicy, NorOnAnEmptyDiskBesideAPeerThatMissedTheWithdrawal) {
@@ -118,6 +123,7 @@ TEST_F(StandingPolicy, IsFollowedOnAnEmptyOrBrokenDiskByTheMachinesMemory) {
 }
 
 TEST_F(StandingPolicy, IsFollowedOnItsOwnDiskByAReplicasTableThatLacksNothing) {
+  s(0).has_memory = true;
   found_with(kEvenShares);
   kill(all);
   start({allocator_id(2), server_id(0)});
@@ -126,6 +132,7 @@ TEST_F(StandingPolicy, IsFollowedOnItsOwnDiskByAReplicasTableThatLacksNothing) {
 }
 
 TEST_F(StandingPolicy, UndoesNoChangeThatAServerHadAppliedBeforeItsRestart) {
+  s(0).has_memory = true;
   found_with(kEvenShares);
   isolate({allocator_id(2)});
   run(2s);
@@ -143,7 +150,8 @@ TEST_F(StandingPolicy, UndoesNoChangeThatAServerHadAppliedBeforeItsRestart) {
 }
 
 // The replica's disk has the change, but does not say that it is stable.
-TEST_F(StandingPolicy, IsFollowedAfterALossOfPowerJustAfterAChange) {
+TEST_F(StandingPolicy, IsFollowedAfterACrashOfAllNodesJustAfterAChange) {
+  s(0).has_memory = true;
   found_with(kEvenShares);
   ASSERT_TRUE(save(put("new", "10.0.0.2", kCap)).ok());
   run(5ms);
@@ -157,9 +165,10 @@ TEST_F(StandingPolicy, IsFollowedAfterALossOfPowerJustAfterAChange) {
   }
 }
 
-class PowerCutAfterALargeChange : public StandingPolicy {
+class CrashAfterALargeChange : public StandingPolicy {
  protected:
   void play(int groups) {
+    s(0).has_memory = true;
     found_with(kEvenShares);
     std::vector<wire::GroupChange> changes;
     for (int i = 1; i < groups; ++i)
@@ -174,20 +183,31 @@ class PowerCutAfterALargeChange : public StandingPolicy {
   }
 };
 
-TEST_F(PowerCutAfterALargeChange, EndsNoPolicy) {
+TEST_F(CrashAfterALargeChange, EndsNoPolicy) {
   play(250);
   expect_even_share();
   EXPECT_NEAR(offer(0x0a010101), kCap / 3.0, kCap / 30.0);
 }
 
-TEST_F(PowerCutAfterALargeChange, KnownIssueNorIfTheDiskHasRoomOnlyForTheVersion) {
+TEST_F(CrashAfterALargeChange, EndsNoPolicyIfTheDiskHasRoomOnlyForTheVersion) {
   s(0).room = 4000;
   play(250);
-  EXPECT_LE(offer(0x0a010101), kCap / 3);
-  known_issue::fails("power-cut-under-writes-ends-the-policy", [&] { EXPECT_GT(offer(kMember), 0); });
-  start({allocator_id(0), allocator_id(1)});
-  run(3s);
-  EXPECT_EQ(status().lease_state, LeaseState::kLeased);
+  expect_even_share();
+  EXPECT_NEAR(offer(0x0a010101), kCap / 3.0, kCap / 30.0);
+}
+
+TEST_F(StandingPolicy, IsFollowedAfterARebootOnlyOnceTheServerHasHadAProof) {
+  found_with(kEvenShares);
+  isolate({allocator_id(2)});
+  run(2s);  // Or a2 could still call its table current.
+  s(0).has_memory = true;
+  restart_s0_beside_a2();
+  ASSERT_EQ(s(0).server->region().outage_policy, kEvenShares);
+  EXPECT_EQ(offer(kMember), 0);
+  filter = nullptr;
+  run(2s);
+  restart_s0_beside_a2();
+  expect_even_share();
 }
 
 TEST_F(StandingPolicy, TakesNoChangeFromTheRecordOfAnotherRegion) {
@@ -329,7 +349,7 @@ TEST_F(StandingPolicy, RedoesAChangeThatOnlyTheMemoryGotBeforeACrash) {
 }
 
 // The next process finds a sound record from when the policy stood.
-TEST_F(StandingPolicy, KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile) {
+TEST_F(StandingPolicy, StaysWithdrawnOnADiskThatFailedMeanwhile) {
   found_with(kEvenShares);
   isolate({allocator_id(2)});
   run(2s);
@@ -337,13 +357,12 @@ TEST_F(StandingPolicy, KnownIssueStaysWithdrawnOnADiskThatFailedMeanwhile) {
   set_policy(kStop);
   s(0).is_full = false;
   restart_s0_beside_a2();
-  const std::uint64_t bits = offer(kMember);
-  EXPECT_LE(bits, kCap / 3);
-  known_issue::fails("mended-disk-follows-withdrawn-policy", [&] { EXPECT_EQ(bits, 0); });
+  EXPECT_EQ(offer(kMember), 0);
 }
 
 // The peer that comes first in the roster is as far behind as the replica.
 TEST_F(StandingPolicy, IsFollowedByANewerTableThatOnlyOnePeerHas) {
+  s(0).has_memory = true;
   found_with(kEvenShares);
   isolate({allocator_id(2), server_id(1)});
   run(2s);

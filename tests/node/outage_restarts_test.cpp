@@ -4,7 +4,6 @@
 #include "base/status.h"
 #include "datapath/policer.h"
 #include "node/small_region.h"
-#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -157,10 +156,13 @@ TEST_P(CutThatOnlyS0Knew, IsNotUndoneWhileItsRecordOrTheReplicasDiskIsNotOld) {
   if (GetParam() != 0) a(1).log = old_log;
   if (GetParam() == 0) s(0).records = old_records;
   if (GetParam() == 2) s(0).records.erase("policy");
-  start({allocators[1], servers[0]});
-  run(5s);
-  for (int server = 0; server < 3; ++server)
-    EXPECT_TRUE(state_of(server) != LeaseState::kHeadless || cap_on(server) == Rate{20 * kMbps}) << server;
+  start({allocators[1]});
+  for (int restart = 0; restart < 2; ++restart) {
+    start({servers[0]});
+    run(5s);
+    for (int server = 0; server < 3; ++server)
+      EXPECT_TRUE(state_of(server) != LeaseState::kHeadless || cap_on(server) == Rate{20 * kMbps}) << server;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Disks, CutThatOnlyS0Knew, testing::Range(0, 3));
@@ -200,15 +202,44 @@ TEST_F(LoneOldReplica, NorIfItsMachineRemembersMore) {
   expect_all(LeaseState::kStarting);
 }
 
-TEST_F(LoneOldReplica, KnownIssueUndoesNoCutThatNoServerHeardOf) {
-  play(servers);
+// Every server applies the cut, and only so many can write it down. Then all reboot beside an old replica.
+class CutOnFailingDisks : public OutageRestarts, public testing::WithParamInterface<int> {};
+
+TEST_P(CutOnFailingDisks, IsCalledBindingOnlyIfRebootsCannotUndoIt) {
+  found_tolerating(1);
+  const consensus::DiskContents old_log = a(1).log;
+  for (int server = GetParam(); server < 3; ++server) s(server).is_full = true;
+  set_cap(20);
+  for (int server = 0; server < 3; ++server) ASSERT_EQ(cap_on(server), Rate{20 * kMbps});
+  const bool was_binding = is_newest_binding();
+  EXPECT_EQ(was_binding, GetParam() >= 2);
+
+  kill(all);
+  for (const NodeId server : servers) hosts.at(server).is_full = false;
+  a(1).log = old_log;
+  start({allocators[1]});
   start(servers);
   run(4s);
-  EXPECT_EQ(cap_on(0), Rate{100 * kMbps});
-  known_issue::fails("lone-old-allocator-undoes-a-block", [&] { expect_all(LeaseState::kStarting); });
+  for (int server = 0; server < 3 && was_binding; ++server)
+    EXPECT_TRUE(state_of(server) != LeaseState::kHeadless || cap_on(server) == Rate{20 * kMbps}) << server;
   start({allocators[0], allocators[2]});
   run(3s);
   EXPECT_EQ(cap_on(0), Rate{20 * kMbps});
+  EXPECT_TRUE(is_newest_binding());
+}
+
+INSTANTIATE_TEST_SUITE_P(SoundDisks, CutOnFailingDisks, testing::Range(0, 4));
+
+TEST_F(OutageRestarts, ACutThatNoServerHasHeardOfIsNotCalledBinding) {
+  found_tolerating(1);
+  ASSERT_TRUE(is_newest_binding());
+  for (const NodeId server : servers) hosts.at(server).frozen = true;
+  set_cap(20);
+  run(3s);
+  EXPECT_FALSE(is_newest_binding());
+  for (const NodeId server : servers) hosts.at(server).frozen = false;
+  run(2s);
+  EXPECT_TRUE(is_newest_binding());
 }
 
 class MissedEntries : public OutageRestarts {

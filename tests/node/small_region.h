@@ -11,6 +11,7 @@
 
 #include "config/commands.h"
 #include "node/allocator_node.h"
+#include "node/fleet_health.h"
 #include "node/server_node.h"
 
 namespace tidegate::test {
@@ -165,6 +166,12 @@ class SmallRegion : public testing::Test {
     return await([&](auto& outcome) {
       a(replica).allocator->read(now, [&](Instant, const absl::Status& status) { outcome = status; });
     });
+  }
+
+  // What a0 would tell `--wait` of its newest version.
+  bool is_newest_binding() {
+    const AllocatorNode& node = *a(0).allocator;
+    return is_binding(node.status(now), node.region(), node.applied_version());
   }
 
   Duration wall_clocks_ahead{};  // Of the nodes that start.

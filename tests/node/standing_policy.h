@@ -48,8 +48,8 @@ class StandingPolicy : public SmallRegion {
 
   // As if they had been too large for its record, which then holds only their version.
   void drop_s0s_last_changes() {
-    std::string& record = s(0).records["policy"];
-    record = record.substr(0, record.find('\n'));
+    for (std::string* record : {&s(0).records["policy"], &s(0).copy})
+      *record = record->substr(0, record->find('\n'));
   }
 
   void restart_s0_beside_a2() {

@@ -274,7 +274,7 @@ absl::Status get_status(const HostProblems& host_problems, const HostProblems& h
   return absl::OkStatus();
 }
 
-Json describe_rollout(const FleetStatus& fleet, ConfigVersion version) {
+Json describe_rollout(const FleetStatus& fleet, const Region& region, ConfigVersion version) {
   std::size_t servers = 0;
   std::vector<std::string> stragglers;
   for (const FleetServer& server : fleet.servers) {
@@ -285,7 +285,8 @@ Json describe_rollout(const FleetStatus& fleet, ConfigVersion version) {
   return {{"version", version},
           {"applied", servers - stragglers.size()},
           {"servers", servers},
-          {"stragglers", stragglers}};
+          {"stragglers", stragglers},
+          {"binding", is_binding(fleet, region, version)}};
 }
 
 absl::Status get_rollout(const NodeLink& link, const Request& request, const Reply& reply) {
@@ -299,8 +300,8 @@ absl::Status get_rollout(const NodeLink& link, const Request& request, const Rep
       reply(http::error_response(absl::UnavailableError("this replica is catching up")));
       return;
     }
-    reply(deferred_json([fleet = node.status(now), version] {
-      return describe_rollout(fleet, version.value_or(fleet.version));
+    reply(deferred_json([fleet = node.status(now), region = node.region(), version] {
+      return describe_rollout(fleet, region, version.value_or(fleet.version));
     }));
   };
   link.peek([link, reply, version, answer](Instant now, AllocatorNode& node) {

@@ -277,7 +277,10 @@ absl::StatusOr<StoredGroup> ApiClient::get_group(std::string_view name) {
 absl::StatusOr<Rollout> ApiClient::rollout(std::uint64_t version) {
   const auto response = call({.method = "GET", .path = fmt::format("/v1/rollout/{}", version)});
   return read_answer<Rollout>(response, [](const Json& json) {
-    return Rollout{json.at("servers"), json.at("stragglers").get<std::vector<std::string>>()};
+    // An allocator of 0.5.0 knows only of stragglers.
+    const Json& stragglers = json.at("stragglers");
+    return Rollout{json.at("servers"), stragglers.get<std::vector<std::string>>(),
+                   json.value("binding", stragglers.empty())};
   });
 }
 
@@ -286,7 +289,7 @@ absl::StatusOr<Rollout> ApiClient::wait_until_applied(std::uint64_t version,
   const auto deadline = Clock::now() + timeout;
   for (;;) {
     auto reach = rollout(version);
-    if (!reach.ok() || reach->stragglers.empty() || Clock::now() >= deadline) return reach;
+    if (!reach.ok() || reach->is_binding || Clock::now() >= deadline) return reach;
     std::this_thread::sleep_for(10ms);
   }
 }

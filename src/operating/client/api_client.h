@@ -64,6 +64,7 @@ struct StoredGroup {
 struct Rollout {
   std::size_t servers = 0;
   std::vector<std::string> stragglers;  // The servers that are not known to have applied it.
+  bool is_binding = false;              // There is none, and enough servers have it on their disks.
 };
 
 // A blocking client of a region's API, for one thread at a time. It moves on to the next replica when one
@@ -85,7 +86,7 @@ class ApiClient {
   absl::StatusOr<StoredGroup> get_group(std::string_view name);
   absl::StatusOr<Rollout> rollout(std::uint64_t version);
 
-  // Returns as soon as there is no straggler, or else how things stand when the time is up.
+  // Returns as soon as the version is binding, or else how things stand when the time is up.
   absl::StatusOr<Rollout> wait_until_applied(std::uint64_t version, std::chrono::milliseconds timeout);
 
   // The body of the answer to a GET, such as the JSON of /v1/status.

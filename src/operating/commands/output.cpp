@@ -23,7 +23,10 @@ constexpr std::size_t kStragglersNamed = 10;
 
 std::string describe(const Rollout& rollout) {
   const std::size_t late = rollout.stragglers.size();
-  if (late == 0) return fmt::format("Applied on all {} servers.\n", rollout.servers);
+  if (late == 0) {
+    return fmt::format("Applied on all {} servers{}.\n", rollout.servers,
+                       rollout.is_binding ? "" : ", but not yet binding: too few have it on their disks");
+  }
   const auto named = std::span(rollout.stragglers).first(std::min(late, kStragglersNamed));
   return fmt::format("Applied on {} of {} servers; not yet on {}{}.\n", rollout.servers - late,
                      rollout.servers, fmt::join(named, ", "),
@@ -37,7 +40,7 @@ std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command) {
   // Tells the caller that the change binds everywhere, not just that it is saved. Off, as one silent server
   // makes it time out. Use it when the next step depends on the change. On 96 servers a write took 100 to 122
   // ms with it, and about 16 ms without (journal/past-figures.md).
-  auto* wait = command.add_flag("--wait", options->wait, "Return once every server has applied it");
+  auto* wait = command.add_flag("--wait", options->wait, "Return once it binds every server");
   command
       .add_option("--wait-timeout", options->timeout_s,
                   "Exit with code 4 after waiting this long (default 10)")
@@ -50,20 +53,21 @@ std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command) {
 void report_rollout(ApiClient& client, const Target& target, const WaitOptions& wait,
                     const std::string& headline, Json answer) {
   if (!target.json) print(headline);
-  const auto timeout = wait.wait ? from_seconds(wait.timeout_s) : (target.json ? 0ms : kGlance);
+  const auto timeout = wait.wait ? from_seconds(wait.timeout_s) : kGlance;
   const auto rollout =
       client.wait_until_applied(answer.at("version"), std::chrono::ceil<std::chrono::milliseconds>(timeout));
   if (rollout.ok()) {
     answer["applied"] = rollout->servers - rollout->stragglers.size();
     answer["servers"] = rollout->servers;
     answer["stragglers"] = rollout->stragglers;
+    answer["binding"] = rollout->is_binding;
   }
   if (target.json) {
     print(to_text(answer));
   } else {
     print(rollout.ok() ? describe(*rollout) : "No allocator could say which servers have applied it.\n");
   }
-  if (wait.wait && !(rollout.ok() && rollout->stragglers.empty())) still_pending();
+  if (wait.wait && !(rollout.ok() && rollout->is_binding)) still_pending();
 }
 
 void still_pending() { throw CLI::RuntimeError(kSavedButUnfinished); }

@@ -23,7 +23,7 @@ struct WaitOptions {
 [[nodiscard]] std::shared_ptr<WaitOptions> add_wait_options(CLI::App& command);
 
 // Prints `headline` and how far answer["version"] has got, or with --json both in one object. With --wait, it
-// ends the command with code 4 if some server has not applied the version in time.
+// ends the command with code 4 if the version is not binding in time.
 void report_rollout(ApiClient& client, const Target& target, const WaitOptions& wait,
                     const std::string& headline, Json answer);
 

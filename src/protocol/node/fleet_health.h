@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 
 #include "lease/server_quorum.h"
 #include "node/status.h"
@@ -35,6 +36,23 @@ namespace tidegate {
   return std::ranges::any_of(fleet.servers, &FleetServer::leased) &&
          !lease::are_enough_to_vouch(region, is_leased) &&
          std::ranges::none_of(fleet.servers, &FleetServer::vouched);
+}
+
+// Whether no server can forward by an older version any more. A saved change does not show that: servers that
+// reach no majority of replicas go by what they have. So all must have applied it, and enough must have it on
+// their disks that the others find no even share without it, even after reboots and with some disks old.
+[[nodiscard]] inline bool is_binding(const FleetStatus& fleet, const Region& region, std::uint64_t version) {
+  std::set<NodeId> recorded;
+  std::size_t active = 0;
+  for (const FleetServer& server : fleet.servers) {
+    if (server.state != ServerState::kActive) continue;
+    if (server.applied_version < version) return false;
+    if (server.recorded_version >= version) recorded.insert(server.id);
+    ++active;
+  }
+  const auto has_recorded = [&](const RosterEntry& entry) { return recorded.contains(entry.id); };
+  return recorded.size() == active ||
+         (2 * recorded.size() >= active && lease::are_enough_to_vouch(region, has_recorded));
 }
 
 }  // namespace tidegate

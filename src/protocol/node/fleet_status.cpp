@@ -28,6 +28,7 @@ void describe_nodes(Instant now, const Region& region, const LeaseService& lease
                              .vouched = fresh && record.vouched,
                              .applied_version = record.version,
                              .prepared_version = record.prepared_version,
+                             .recorded_version = record.recorded_version,
                              .override = fresh ? record.override : Override{},
                              .idle = record.idle,
                              .disk_fails = fresh && record.disk_fails,

@@ -56,6 +56,7 @@ struct FleetServer {
   bool vouched = false;
   std::uint64_t applied_version = 0;
   std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
+  std::uint64_t recorded_version = 0;  // It does not go back behind this after a reboot.
   Override override;
   Duration idle{};  // How long it has been cordoned with no packet arriving.
   bool disk_fails = false;

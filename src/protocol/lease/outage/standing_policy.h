@@ -10,7 +10,7 @@ class StandingPolicy {
  public:
   // What the server can prove.
   struct Proofs {
-    bool trusts_table = false;     // See VersionRecord::speaks_for().
+    bool trusts_table = false;     // See VersionRecord::guarantees().
     bool wants_lease = false;      // It is active in its table's roster, and has no lease.
     Instant earlier_process_done;  // By then, all that its last process sent or promised is over.
     Instant uncapped_until;

@@ -16,6 +16,9 @@ namespace {
 constexpr const char* kRecordName = "policy";
 constexpr int kPolicyOfOlderTables = static_cast<int>(OutagePolicy::kStop);
 
+// Ends the first line of a record that is not known to be whole.
+constexpr std::string_view kDoubt = " ?";
+
 constexpr Duration kRetryGap = 1s;
 
 // What fits beside the version in the one block that a record is sure to have on a full disk.
@@ -40,6 +43,7 @@ VersionRecord::VersionRecord(ServerDisk& disk, std::uint64_t seed) : disk_(disk)
   const std::string copy = disk.recall_copy();
   is_borne_out_ = version_in(copy) && version_in(copy) >= version_in(stored);
   const std::string& record = is_borne_out_ ? copy : stored;
+  is_whole_ = is_borne_out_ && !copy.substr(0, copy.find('\n')).ends_with(kDoubt);
   was_found_ = version_in(record).has_value();
   may_redo_ = mark_in(stored) != 0 && mark_in(stored) - mark_in(record) <= 1;
   changes_up_to_ = version_ = version_in(record).value_or(0);
@@ -48,7 +52,12 @@ VersionRecord::VersionRecord(ServerDisk& disk, std::uint64_t seed) : disk_(disk)
 
 void VersionRecord::note_current(std::uint64_t version) {
   version_ = version;
+  note_whole();
+}
+
+void VersionRecord::note_whole() {
   is_borne_out_ = true;
+  if (!std::exchange(is_whole_, true)) copied_ = 0;
 }
 
 void VersionRecord::keep(Instant now, std::uint64_t version) {
@@ -66,19 +75,21 @@ void VersionRecord::keep(Instant now, std::uint64_t version) {
 }
 
 std::string VersionRecord::heading(std::uint64_t mark) const {
-  return absl::StrCat(kPolicyOfOlderTables, " ", version_, " ", may_redo_ ? mark : 0, "\n");
+  return absl::StrCat(kPolicyOfOlderTables, " ", version_, " ", may_redo_ ? mark : 0,
+                      is_whole_ ? "" : std::string(kDoubt), "\n");
 }
 
 void VersionRecord::write(Instant now, const std::string& changes) {
   write_from_ = kNever;
   disk_.write(kRecordName, heading(mark_ + 1) + changes,
-              [this, began = now, edition = edition_, is_long = changes.size() > kSureRoom](
-                  Instant then, const absl::Status& status) {
+              [this, began = now, edition = edition_, version = version_,
+               is_long = changes.size() > kSureRoom](Instant then, const absl::Status& status) {
                 if (!status.ok() && is_long) return write(then, "");
                 // A stream of changes costs one write for each heartbeat that could report them.
                 write_from_ = status.ok() ? began + kHeartbeatGap : then + kRetryGap;
                 if (!status.ok()) return;
                 written_ = edition;
+                synced_version_ = version;
                 ++mark_;
                 copied_ = 0;
                 is_borne_out_ = true;

@@ -16,7 +16,9 @@ namespace tidegate::lease {
 //
 // The machine's memory has a copy, which changes at once, whatever becomes of the disk. Without that copy, a
 // record that is missing, or that takes no write, may have lost any change. It then speaks for a table only
-// once this process has written it, or has had proof that the table will do.
+// once this process has written it, or has had proof that the table will do. Even then the disk may be old,
+// or may have refused writes until the machine rebooted. So the record is *whole* only by that proof, or by
+// the copy of one that was.
 //
 // The copy outlives a return to old disks, on which an earlier release may have given its versions to other
 // changes. So its changes are redone only if the disk has the mark of the last write that it knows of, or of
@@ -34,7 +36,8 @@ class VersionRecord {
   [[nodiscard]] const std::string& last_changes() const { return changes_; }
   [[nodiscard]] bool may_redo_changes() const { return may_redo_; }
   void abandon_changes() { may_redo_ = false; }
-  [[nodiscard]] bool is_written() const { return written_ != 0; }  // By this process.
+  [[nodiscard]] bool is_written() const { return written_ != 0; }                 // By this process.
+  [[nodiscard]] std::uint64_t synced_version() const { return synced_version_; }  // Likewise.
 
   // Call it again and again with the version in force, once no earlier process can be writing.
   void keep(Instant now, std::uint64_t version);
@@ -43,7 +46,7 @@ class VersionRecord {
   void note_current(std::uint64_t version);
 
   // N - K servers pledge by a table that is no newer.
-  void note_proof() { is_borne_out_ = true; }
+  void note_proof() { note_whole(); }
 
   [[nodiscard]] std::uint64_t least_version() const { return version_; }
 
@@ -53,7 +56,11 @@ class VersionRecord {
   // The same, by the server's own disk alone.
   [[nodiscard]] bool proves(std::uint64_t version) const { return was_found_ && speaks_for(version); }
 
+  // The same, and no disk can have made the server forget a version.
+  [[nodiscard]] bool guarantees(std::uint64_t version) const { return is_whole_ && version >= version_; }
+
  private:
+  void note_whole();
   [[nodiscard]] std::string heading(std::uint64_t mark) const;
   void write(Instant now, const std::string& changes);
 
@@ -66,6 +73,8 @@ class VersionRecord {
   bool may_redo_ = false;  // Otherwise the record has no mark, so that the next process knows too.
   bool was_found_ = false;
   bool is_borne_out_ = false;
+  bool is_whole_ = false;
+  std::uint64_t synced_version_ = 0;
   std::uint64_t edition_ = 1;  // Of the record in this process,
   std::uint64_t written_ = 0;  // on the disk
   std::uint64_t copied_ = 0;   // and in the memory.

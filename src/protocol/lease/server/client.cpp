@@ -82,6 +82,7 @@ void LeaseClient::keep_record(Instant now) {
     if (owns_disk_) record_.keep(now, context_.version);
   }
   context_.least_version = record_.least_version();
+  context_.unrecorded = context_.version - std::min(context_.version, record_.synced_version());
   context_.trusts_table = record_.speaks_for(context_.version);
 }
 
@@ -106,7 +107,7 @@ void LeaseClient::settle(Instant now) {
         std::max(terms.headless_until, std::min(override_until_, now + lease::kLongestPledge));
   }
   const Instant even_share_until = std::max(terms.lease_until + kGraceLength, context_.proved_headless_until);
-  policy_.update(now, {.trusts_table = context_.trusts_table,
+  policy_.update(now, {.trusts_table = record_.guarantees(context_.version),
                        .wants_lease = is_active() && now >= terms.lease_until,
                        .earlier_process_done =
                            terms.lease == 0 ? pledge_gate_.seeks_from() + lease::kPledgeLength : kLongAgo,

@@ -389,6 +389,7 @@ void LeaseRenewer::tick(Instant now, LeaseState lease_state, bool ready) {
   heartbeat.set_version(context_.version);
   heartbeat.set_limits_version(context_.roster.limits_version());
   heartbeat.set_unprepared(context_.unprepared);
+  heartbeat.set_unrecorded(context_.unrecorded);
   heartbeat.set_renew(asks(now));
   heartbeat.set_short_lease_ms(std::clamp(renewal_wait_.at(now) * 3 / 2, kShortestLease, kLeaseLength) / 1ms);
   heartbeat.set_vouch_us(vouches ? to_wire(vouches_until_ - now) : 0);

@@ -19,6 +19,7 @@ struct ServerContext {
   Roster roster;
   std::uint64_t version = 0;         // Of the configuration in force.
   std::uint32_t unprepared = 0;      // See wire::Heartbeat.
+  std::uint64_t unrecorded = 0;      // Likewise.
   Duration idle{};                   // Likewise.
   bool outage_on_disk = false;       // Likewise.
   bool disk_fails = false;           // Likewise.

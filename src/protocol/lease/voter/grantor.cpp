@@ -287,6 +287,7 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.close = heartbeat.close();
   record.version = heartbeat.version();
   record.prepared_version = record.version - std::min<std::uint64_t>(record.version, heartbeat.unprepared());
+  record.recorded_version = record.version - std::min(record.version, heartbeat.unrecorded());
   const bool known = heartbeat.lease_state() <= static_cast<std::uint32_t>(LeaseState::kStopped);
   record.lease_state = known ? static_cast<LeaseState>(heartbeat.lease_state()) : LeaseState::kStarting;
   record.idle = heartbeat.idle_ms() * 1ms;

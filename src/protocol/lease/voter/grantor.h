@@ -45,6 +45,7 @@ struct ServerRecord {
   unsigned reminders = 0;  // Sent since it was last known to be awake.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
+  std::uint64_t recorded_version = 0;
   std::uint32_t grade = 0;  // Of its path to this replica.
   bool close = false;
   LeaseState lease_state = LeaseState::kStarting;
