@@ -21,7 +21,10 @@ constexpr std::array<std::array<const char*, 2>, wire::Condition::Kind_ARRAYSIZE
     {{"cap_full", "cap_eased"},
      {"provider_drops", "provider_drops_ended"},
      {"server_down", "server_up"},
-     {"allocator_down", "allocator_up"}}};
+     {"allocator_down", "allocator_up"},
+     {"traffic_unknown", "traffic_known"},
+     {"traffic_unknown", "traffic_known"},
+     {"nodes_unknown", "nodes_known"}}};
 
 // By wire::ServerChange::Step.
 constexpr std::array<const char*, wire::ServerChange::Step_ARRAYSIZE> kStepNames = {
@@ -130,11 +133,10 @@ void describe(const wire::Command& change, Json& json) {
 void describe(const wire::Condition& condition, Json& json) {
   if (!wire::Condition::Kind_IsValid(condition.kind())) return;
   json["kind"] = kConditionNames.at(condition.kind()).at(condition.ended() ? 1 : 0);
-  if (const std::optional<NodeId> node = node_of(condition_id(condition.kind(), condition.subject()))) {
-    json["node"] = to_string(*node);
-    return;
-  }
+  if (const std::optional<NodeId> node = node_of(id_of(condition))) json["node"] = to_string(*node);
+  if (!is_about_a_cap(id_of(condition))) return;
   json["direction"] = kDirectionNames.at(condition.subject() % 2);
+  json["uncertain"] = condition.uncertain();
   if (condition.ended()) return;
   json["cap"] = cap_json(Rate{condition.cap()});
   json["shadow"] = condition.shadow();
@@ -145,10 +147,8 @@ void describe(const wire::Condition& condition, Json& json) {
   if (!condition.cause().empty()) json["cause"] = condition.cause();
 }
 
-std::string summary_of(const wire::Condition& condition) {
+std::string summary_of_cap(const wire::Condition& condition) {
   const auto rate = [](std::uint64_t bits) { return format_rate(static_cast<double>(bits)); };
-  if (const std::optional<NodeId> node = node_of(condition_id(condition.kind(), condition.subject())))
-    return to_string(*node) + (condition.ended() ? " is heard again" : " has fallen silent");
   const char* direction = kDirectionNames.at(condition.subject() % 2);
   if (condition.kind() == wire::Condition::CAP_FULL) {
     if (condition.ended()) return fmt::format("{} has room again", direction);
@@ -158,6 +158,18 @@ std::string summary_of(const wire::Condition& condition) {
   if (condition.ended()) return fmt::format("{} no longer loses traffic below its cap", direction);
   return fmt::format("{} loses {} of {} below its cap ({})", direction, rate(condition.dropped_below_cap()),
                      rate(condition.offered()), condition.cause());
+}
+
+std::string summary_of(const wire::Condition& condition) {
+  const ConditionId id = id_of(condition);
+  const bool ended = condition.ended();
+  if (is_about_a_cap(id))
+    return summary_of_cap(condition) + (condition.uncertain() ? ", but some traffic is unknown" : "");
+  if (condition.kind() == wire::Condition::NODES_UNKNOWN)
+    return ended ? "nodes are watched again" : "events about nodes may be incomplete";
+  const std::string subject = node_of(id) ? to_string(*node_of(id)) : "every server";
+  if (!is_about_traffic(id)) return subject + (ended ? " is heard again" : " has fallen silent");
+  return fmt::format("events about caps {} the traffic of {}", ended ? "again include" : "leave out", subject);
 }
 
 }  // namespace

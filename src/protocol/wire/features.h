@@ -12,4 +12,7 @@ struct Feature {
 
 [[nodiscard]] constexpr bool has(Level level, Feature feature) { return level >= feature.since; }
 
+// The log of events says when traffic or nodes were not watched.
+inline constexpr Feature kUnknownSpanEvents{kThirdLevel};
+
 }  // namespace tidegate

@@ -19,6 +19,10 @@ void write_position(EventPosition position, wire::EventLogImage::Entry& entry) {
 
 }  // namespace
 
+ConditionId id_of(const wire::Condition& condition) {
+  return condition_id(condition.kind(), condition.subject());
+}
+
 ConditionId condition_id(NodeId node) {
   return condition_id(
       node.role == Role::kServer ? wire::Condition::SERVER_DOWN : wire::Condition::ALLOCATOR_DOWN,
@@ -27,7 +31,8 @@ ConditionId condition_id(NodeId node) {
 
 std::optional<NodeId> node_of(ConditionId id) {
   const auto index = static_cast<std::uint16_t>(subject_of(id));
-  if (kind_of(id) == wire::Condition::SERVER_DOWN) return server_id(index);
+  if (kind_of(id) == wire::Condition::SERVER_DOWN || kind_of(id) == wire::Condition::SERVER_TRAFFIC_UNKNOWN)
+    return server_id(index);
   if (kind_of(id) == wire::Condition::ALLOCATOR_DOWN) return allocator_id(index);
   return std::nullopt;
 }
@@ -60,13 +65,14 @@ void EventLog::add_change(std::uint64_t version, const wire::Event& event) {
 void EventLog::add_observations(const wire::Observations& report, std::uint64_t version,
                                 const Region& region) {
   if (report.after() != observed_) return;
+  if (report.final_until() != 0) final_until_ = report.final_until();
   std::set<ConditionId> turned;
   for (const wire::Event& event : report.events()) {
-    const ConditionId id = condition_id(event.condition().kind(), event.condition().subject());
+    const ConditionId id = id_of(event.condition());
     if (event.condition().ended() != is_open(id) || !turned.insert(id).second) continue;
     ++observed_;
     // The removal of a node that is down ends its condition, but must not read as the node's return.
-    if (const std::optional<NodeId> node = node_of(id); node && !is_listed(*node, region)) continue;
+    if (!is_about_traffic(id) && node_of(id) && !is_listed(*node_of(id), region)) continue;
     append({{version, kLastChangeStep + observed_}, event.SerializeAsString()});
   }
   auto open = std::make_shared<std::vector<ConditionId>>();
@@ -102,6 +108,7 @@ EventLog EventLog::share() const {
   copy.bytes_ = bytes_;
   copy.forgotten_ = forgotten_;
   copy.observed_ = observed_;
+  copy.final_until_ = final_until_;
   copy.open_ = open_;
   return copy;
 }
@@ -110,6 +117,7 @@ std::string EventLog::save() const {
   wire::EventLogImage part;
   write_position(forgotten_, *part.mutable_forgotten());
   part.set_observed(observed_);
+  part.set_final_until(final_until_);
   part.mutable_open_conditions()->Add(open_->begin(), open_->end());
   std::string bytes = part.SerializeAsString();
   part.Clear();
@@ -130,6 +138,7 @@ std::optional<EventLog> EventLog::load(const std::string& bytes, std::uint64_t v
                        ? EventPosition{image.forgotten().version(), image.forgotten().step()}
                        : EventPosition{version, kLastChangeStep};
   log.observed_ = image.observed();
+  log.final_until_ = image.final_until();
   log.open_ = std::make_shared<std::vector<ConditionId>>(image.open_conditions().begin(),
                                                          image.open_conditions().end());
   for (wire::EventLogImage::Entry& entry : *image.mutable_entries()) {

@@ -37,9 +37,20 @@ inline constexpr std::uint64_t kConditionKinds = 16;
 }
 [[nodiscard]] constexpr std::uint64_t subject_of(ConditionId id) { return id / kConditionKinds; }
 
-// These convert between a node and the condition that it is down. A cap's condition has no node.
-[[nodiscard]] ConditionId condition_id(NodeId node);
+[[nodiscard]] ConditionId id_of(const wire::Condition& condition);
+
+[[nodiscard]] ConditionId condition_id(NodeId node);  // That it is down.
 [[nodiscard]] std::optional<NodeId> node_of(ConditionId id);
+
+[[nodiscard]] constexpr bool is_about_a_cap(ConditionId id) {
+  return kind_of(id) == wire::Condition::CAP_FULL || kind_of(id) == wire::Condition::PROVIDER_DROPS;
+}
+
+// Whether it is derived from the servers' records of traffic, rather than from which nodes are heard.
+[[nodiscard]] constexpr bool is_about_traffic(ConditionId id) {
+  return is_about_a_cap(id) || kind_of(id) == wire::Condition::SERVER_TRAFFIC_UNKNOWN ||
+         kind_of(id) == wire::Condition::ALL_TRAFFIC_UNKNOWN;
+}
 
 // Whether `node` is one of the region's servers or replicas.
 [[nodiscard]] bool is_listed(NodeId node, const Region& region);
@@ -67,6 +78,10 @@ class EventLog {
   [[nodiscard]] std::uint64_t observed() const { return observed_; }
   [[nodiscard]] const std::vector<ConditionId>& open_conditions() const { return *open_; }
   [[nodiscard]] bool is_open(ConditionId id) const;
+
+  // The log has every event about traffic that the seconds before this one give, in Unix time. An earlier
+  // release passes over this mark, so it may be older on one replica than on another, or 0.
+  [[nodiscard]] std::int64_t final_until() const { return final_until_; }
 
   // Every event after forgotten() is kept.
   [[nodiscard]] EventPosition forgotten() const { return forgotten_; }
@@ -96,6 +111,7 @@ class EventLog {
   std::size_t bytes_ = 0;
   EventPosition forgotten_;
   std::uint64_t observed_ = 0;
+  std::int64_t final_until_ = 0;
   std::shared_ptr<const std::vector<ConditionId>> open_ = std::make_shared<std::vector<ConditionId>>();
 };
 

@@ -8,6 +8,8 @@ const LABELS = {
   provider_drops: ["bad", "drops"], provider_drops_ended: ["good", "ended"],
   server_down: ["bad", "down"], server_up: ["good", "up"],
   allocator_down: ["bad", "down"], allocator_up: ["good", "up"],
+  traffic_unknown: ["idle", "unknown"], traffic_known: ["idle", "known"],
+  nodes_unknown: ["idle", "unknown"], nodes_known: ["idle", "known"],
 };
 
 function eventRow({ kind, cursor, time, group, direction, summary, actor, sortTime }, today) {
