@@ -98,6 +98,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 ## Billing and explanations
 
 - [events](events.md): Rates are swept from one recorded second, and events are kept in the replicated state.
+- [final-events](final-events.md): A cap's events come from recorded seconds alone, up to a mark in the log.
 - [foreign-usage](foreign-usage.md): Why the operator decides on usage that a server recorded in another region.
 - [telemetry](telemetry.md): Where usage is kept, and how bills stay exact through faults.
 - [top-talkers](top-talkers.md): The busiest addresses are found by sampling, at a rate for each cap.

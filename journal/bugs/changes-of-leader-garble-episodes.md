@@ -1,5 +1,7 @@
 # Changes of leader and stuck disks repeated, merged or lost episodes
 
+**Closed** by [deriving events up to a mark](../final-events.md), which replaced the code and most of the tests that this page names. `Conditions.ABeginningThatWasUnheard*` has the last story.
+
 **Found by** the tester who checked a record against the promises (a model), with 24 caps that were full in turn.
 
 | how it showed | cause | fix |
@@ -16,5 +18,5 @@ The tester of the fixes to bills and events (a model) found the same repeats and
 
 **Cost.** Up to 300 sweeps after an election, and after a start of all allocators [one more for each second of their absence](events-wait-for-sweeps.md), up to 21,600. Ends of earlier conditions wait for those.
 
-**Open.** An episode that was under way as a server's disk came back was once dated 2 s late, as a beginning that is logged cannot be moved. Events about nodes have [a page of their own](restarted-survivor-loses-events.md).
+**What that left open.** An episode that was under way as a server's disk came back was once dated 2 s late, as a beginning that is logged cannot be moved. Events about nodes have [a page of their own](restarted-survivor-loses-events.md).
 After a pause of all allocators for 12 s, one beginning of 34 was 2 s late too, which was not traced. `Conditions.KnownIssueABeginningThatWasUnheard*` shows the likely cause.

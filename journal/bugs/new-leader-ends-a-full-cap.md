@@ -1,5 +1,7 @@
 # A new leader ended a condition that had never eased
 
+**Closed** by [deriving events up to a mark](../final-events.md), which replaced the code and most of the tests that this page names. `NewLeader.*` has the stories.
+
 **Found by** the tester who checked a record against the promises, and by the tester of the latest fixes (both models). No release had it.
 
 **How it showed.** A cap was full throughout. Its server died, left or lost its disk, and the leader then changed. The log got a `cap_eased` dated a second after the beginning, which denied up to five minutes of drops.

@@ -1,5 +1,7 @@
 # After an outage, episodes were repeated or ended before they began
 
+**Closed** by [deriving events up to a mark](../final-events.md), which replaced the code and most of the tests that this page names. `Observers.TellAnOutagesEpisodes*` has the story.
+
 **Found by** the tester of the latest fixes, and the last row by the tester of clients (both models).
 
 | how it showed | cause | fix |
@@ -12,4 +14,4 @@
 
 **Cost.** While it looks back, a leader reads the events since its election again.
 
-**What stays open.** A new leader logs an episode that began in its last 8 s before it finds that cap's earlier ones. Those wait in memory for its end, and are lost if the leader leaves first (`Observers.KnownIssue*`), as the tester of these fixes (a model) found. Holding back the newer one would delay events after every election, by half a minute among 1,000 servers.
+**What that left open.** A new leader logs an episode that began in its last 8 s before it finds that cap's earlier ones. Those wait in memory for its end, and are lost if the leader leaves first (`Observers.KnownIssue*`), as the tester of these fixes (a model) found. Holding back the newer one would delay events after every election, by half a minute among 1,000 servers.

@@ -1,4 +1,6 @@
-# Episodes are told twice after most allocators were cut off (open)
+# Episodes are told twice after most allocators were cut off
+
+**Closed** by [deriving events up to a mark](../final-events.md), which replaced the code and most of the tests that this page names. A replica without a majority no longer looks at caps, so it has nothing to tell twice. `RandomFaults` fails on any repeated event.
 
 **Found by** the tester of the latest fixes (a model).
 

@@ -5,7 +5,6 @@
 #include "http/raw_client.h"
 #include "monitor/watched_cluster.h"
 #include "monitor/words.h"
-#include "support/known_issue.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -273,22 +272,19 @@ TEST_F(Events, ASurvivorThatIsKilledStillTellsOfNodes) {
   EXPECT_TRUE(comes({{"kind", "server_up"}, {"node", "s2"}}));
 }
 
-// Only events that are dated in the outage count, as a stall can make others.
-TEST_F(Events, KnownIssueASurvivorThatHasRestartedTellsOfNodes) {
-  const auto present = [] { return std::chrono::system_clock::now().time_since_epoch() / 1s; };
-  fault({"kill", "a0 a1 a2"});
-  std::this_thread::sleep_for(2s);
-  fault({"start", "a0"});
-  const std::string from = format_time(present());
+TEST_F(Events, AnOutageIsLoggedAsATimeInWhichNodesWereNotWatched) {
+  const auto present = [] { return format_time(std::chrono::system_clock::now().time_since_epoch() / 1s); };
   fault({"kill", "s2"});
+  ASSERT_TRUE(turns("s2", "server_down"));
+  fault({"kill", "a0 a1 a2"});
+  const std::string from = present();
   std::this_thread::sleep_for(8s);
-  const std::string until = format_time(present() - 2);
-  fault({"start", "a1"});
-  ASSERT_TRUE(comes({{"kind", "server_down"}, {"node", "s2"}}))
-      << "a node that stays down is told of, if late";
-  const std::string time = read.back()["time"];
-  known_issue::fails("restarted-survivor-loses-events",
-                     [&] { EXPECT_THAT(time, testing::AllOf(testing::Ge(from), testing::Lt(until))); });
+  const std::string until = present();
+  fault({"start", "a0 a1"});
+  ASSERT_TRUE(comes({{"kind", "nodes_unknown"}}));
+  EXPECT_LE(read.back()["time"].get<std::string>(), from);
+  ASSERT_TRUE(comes({{"kind", "nodes_known"}}));
+  EXPECT_GE(read.back()["time"].get<std::string>().substr(0, 19), until.substr(0, 19));
 }
 
 TEST_F(Events, SoItIsIfEveryReplicaWasPaused) {

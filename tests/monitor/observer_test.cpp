@@ -6,9 +6,10 @@
 #include <deque>
 #include <random>
 
-#include "support/known_issue.h"
+#include "telemetry/events/cap_watch.h"
 #include "telemetry/fake_region.h"
-#include "telemetry/rates/episodes.h"
+#include "telemetry/true_history.h"
+#include "wire/levels.h"
 
 namespace tidegate::telemetry {
 
@@ -31,10 +32,16 @@ constexpr telemetry::Line kFlood{.key = telemetry::key_of(1, Direction::kIngress
                                  .dropped = {1000},
                                  .cap = Rate{8000}};
 constexpr ConditionId kFull = condition_id(wire::Condition::CAP_FULL, kFlood.key);
+constexpr ConditionId kAllUnknown = condition_id(wire::Condition::ALL_TRAFFIC_UNKNOWN, 0);
+
+constexpr ConditionId traffic_unknown(std::uint16_t server) {
+  return condition_id(wire::Condition::SERVER_TRAFFIC_UNKNOWN, server);
+}
 
 class Observers : public testing::Test {
  protected:
   Observers() {
+    roster_.level = newest_level();
     for (std::uint16_t index = 0; index < 3; ++index) {
       roster_.servers.push_back({.id = server_id(index)});
       roster_.replicas.push_back({.id = allocator_id(index)});
@@ -53,12 +60,18 @@ class Observers : public testing::Test {
     if (node.role == Role::kAllocator) start_observer(node);
   }
 
+  void cut(NodeId node, bool is_cut) {
+    region.cut_off(node, is_cut);
+    is_cut ? unheard.insert(node).second : unheard.erase(node);
+  }
+
   void run(Duration span) {
     for (; span > 0s; span -= 100ms) {
       region.run(100ms);
       for (const bool is_slow = random() % 3 == 0; !is_slow && !unsaved_.empty(); unsaved_.pop_front()) {
         log.add_observations(unsaved_.front().first, log.newest().version, roster_);
         unsaved_.front().second();
+        ++reports;
       }
       for (auto& [replica, observer] : observers_) {
         if (is_survivor_late && replica == kSurvivor) continue;
@@ -76,6 +89,7 @@ class Observers : public testing::Test {
   std::set<NodeId> unheard;
   bool is_survivor_late = false;
   EventLog log;
+  int reports = 0;
   std::minstd_rand random;
 
  private:
@@ -114,6 +128,117 @@ class Observers : public testing::Test {
   std::map<NodeId, Observer> observers_;
 };
 
+TEST_F(Observers, TellOfAFullCapWithinThreeSecondsAndOfItsEndTenLater) {
+  const telemetry::Second from = region.now();
+  region.offer(server_id(0), kFlood);
+  run(2500ms);
+  EXPECT_TRUE(log.is_open(kFull));
+  run(2500ms);
+  region.stop_traffic();
+  run(11500ms);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000, (from + 5) * 1000}));
+  EXPECT_EQ(log.observed(), 2);
+}
+
+TEST_F(Observers, WriteTwiceAMinuteWhileNothingChanges) {
+  region.offer(server_id(0), kFlood);
+  run(10s);
+  reports = 0;
+  run(300s);
+  EXPECT_EQ(reports, 10);
+}
+
+TEST_F(Observers, KeepACapFullThatLosesMostOfItsRoomInAnOutage) {
+  const telemetry::Second from = region.now();
+  region.offer(server_id(0), kFlood);
+  run(5s);
+  telemetry::Line starved{.key = kFlood.key, .offered = 1500, .forwarded = 125, .cap = kFlood.cap};
+  starved.dropped[static_cast<std::size_t>(DropCause::kNoLease)] = 1375;
+  region.offer(server_id(0), starved);
+  run(30s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
+  EXPECT_THAT(logged(condition_id(wire::Condition::PROVIDER_DROPS, kFlood.key)),
+              ElementsAre(Episode{(from + 5) * 1000}));
+}
+
+TEST_F(Observers, MissNothingOfAServerThatIsRestartedInOrder) {
+  const telemetry::Second from = region.now();
+  region.offer(server_id(0), kFlood);
+  region.stop(server_id(2));
+  run(15s);
+  start(server_id(2));
+  run(20s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
+  EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre());
+}
+
+TEST_F(Observers, MissOnlyTheLastSecondsOfAServerThatStaysStopped) {
+  const telemetry::Second stopped = region.now();
+  region.stop(server_id(2));
+  run(40s);
+  EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre(Episode{(stopped - 1) * 1000, (stopped + 1) * 1000}));
+}
+
+TEST_F(Observers, WaitForACrashedServerOnlyUntilItIsBack) {
+  const telemetry::Second from = region.now();
+  kill(server_id(2));
+  region.offer(server_id(0), kFlood);
+  run(4s);
+  start(server_id(2));
+  run(4s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
+  run(12s);
+  EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre(Episode{from * 1000, (from + 5) * 1000}));
+}
+
+TEST_F(Observers, ArePromptAgainOnceTheyHaveGivenADeadServerUp) {
+  kill(server_id(2));
+  run(40s);
+  kill(allocator_id(1));
+  leader = allocator_id(2);
+  region.offer(server_id(0), kFlood);
+  run(3s);
+  EXPECT_TRUE(log.is_open(kFull));
+  EXPECT_TRUE(log.is_open(traffic_unknown(2)));
+}
+
+TEST_F(Observers, EndNothingWhileARunningServersDiskIsFull) {
+  const telemetry::Second from = region.now();
+  region.offer(server_id(0), kFlood);
+  run(5s);
+  region.fill_disk(server_id(0), true);
+  run(90s);
+  kill(allocator_id(1));
+  leader = allocator_id(2);
+  run(60s);
+  region.fill_disk(server_id(0), false);
+  run(30s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
+  EXPECT_THAT(logged(traffic_unknown(0)), testing::SizeIs(1));
+}
+
+TEST_F(Observers, KeepToTheLimitAndCatchUpWhenThousandsOfCapsFlap) {
+  for (int second = 0; second < 700; ++second) {
+    region.stop_traffic();
+    telemetry::Line line = kFlood;
+    for (telemetry::Serial serial = 1 + second % 15; serial <= 3000; serial += 15) {
+      line.key = telemetry::key_of(serial, Direction::kIngress);
+      region.offer(server_id(0), line);
+    }
+    run(1s);
+  }
+  EXPECT_LE(log.observed(), kObservationBurst + 700 * kObservationsPerSecond);
+  EXPECT_GT(log.final_until(), region.now() - 320);
+  EXPECT_THAT(logged(kAllUnknown), testing::Not(testing::IsEmpty()));
+  kill(server_id(2));
+  run(2s);
+  EXPECT_TRUE(log.is_open(condition_id(server_id(2)))) << "events about nodes go first";
+  start(server_id(2));
+  region.stop_traffic();
+  run(400s);
+  EXPECT_THAT(log.open_conditions(), ElementsAre());
+}
+
 // A cap has been full for a minute: on s1, and then on s0.
 class NewLeader : public Observers {
  protected:
@@ -132,7 +257,7 @@ class NewLeader : public Observers {
 
   void expect_that_it_stays_full_on(NodeId server) {
     region.offer(server, kFlood);
-    run(30s);
+    run(60s);
     EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000}));
   }
 
@@ -173,10 +298,6 @@ TEST_F(NewLeader, NorOneWhoseBeginningTheLogHasForgotten) {
 }
 
 TEST_F(NewLeader, NorAfterAllReplicasWereCutOff) {
-  const auto cut = [&](NodeId node, bool is_cut) {
-    region.cut_off(node, is_cut);
-    is_cut ? unheard.insert(node).second : unheard.erase(node);
-  };
   leader.reset();
   for (const std::uint16_t index : {0, 1, 2}) cut(server_id(index), true);
   run(25s);
@@ -205,7 +326,7 @@ TEST_F(NewLeader, StillDatesAnEndThatTheOthersShow) {
   run(6s);
   kill(server_id(2));
   elect();
-  run(30s);
+  run(45s);
   EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 60) * 1000}));
 }
 
@@ -225,36 +346,16 @@ TEST_F(NewLeader, KeepsApartEpisodesBetweenWhichAServerWasStoppedInOrder) {
               ElementsAre(Episode{began * 1000, (began + 60) * 1000}, Episode{(began + 75) * 1000}));
 }
 
-TEST_F(NewLeader, KnownIssueDatesAnEndThatOnlyADeadServerShowed) {
+TEST_F(NewLeader, CallsAnEndUncertainThatOnlyADeadServerCouldDate) {
   region.stop_traffic();
   run(6s);
   kill(server_id(0));
   elect();
-  run(30s);
-  const std::vector<Episode> told = logged(kFull);
-  const Episode whole{began * 1000, (began + 60) * 1000};
-  ASSERT_THAT(told, testing::SizeIs(1));
-  ASSERT_EQ(told[0].from, whole.from);
-  ASSERT_THAT(told[0].until - whole.until, testing::AllOf(testing::Ge(0), testing::Le(12'000)));
-  known_issue::fails("new-leader-ends-a-full-cap", [&] { EXPECT_EQ(told[0], whole); });
-}
-
-TEST_F(NewLeader, KnownIssueKeepsApartEpisodesBetweenWhichADeadServerRan) {
-  region.stop_traffic();
-  run(6s);
-  kill(server_id(0));
-  elect();
-  run(6s);
-  region.offer(server_id(2), kFlood);
-  run(5s);
-  region.stop_traffic();
-  run(30s);
-  const std::vector<Episode> told = logged(kFull);
-  const Episode first{began * 1000, (began + 60) * 1000};
-  const Episode second{(began + 72) * 1000, (began + 77) * 1000};
-  ASSERT_FALSE(told.empty());
-  ASSERT_EQ((Episode{told.front().from, told.back().until}), (Episode{first.from, second.until}));
-  known_issue::fails("new-leader-ends-a-full-cap", [&] { EXPECT_THAT(told, ElementsAre(first, second)); });
+  run(45s);
+  EXPECT_THAT(logged(kFull), ElementsAre(testing::Field(&Episode::until, testing::Le((began + 60) * 1000))));
+  EXPECT_TRUE(log.after(log.before_last(1), 1).at(0)->event().condition().uncertain());
+  EXPECT_THAT(logged(traffic_unknown(0)),
+              ElementsAre(testing::Field(&Episode::from, testing::Le(logged(kFull).at(0).until))));
 }
 
 TEST_F(Observers, ThatAllRestartLookBackNoFurtherThanTheyMust) {
@@ -286,7 +387,7 @@ TEST_F(Observers, NorThroughHoursInWhichNoServerRan) {
   EXPECT_THAT(logged(kFull), testing::SizeIs(1));
 }
 
-TEST_F(Observers, KnownIssueAnEpisodeThatWaitsForALaterOneOutlastsItsLeader) {
+TEST_F(Observers, TellAnOutagesEpisodesThoughTheFirstLeaderAfterItLeaves) {
   for (const std::uint16_t index : {0, 1, 2}) kill(allocator_id(index));
   for (const Duration pause : {2s, 16s}) {
     region.stop_traffic();
@@ -302,51 +403,45 @@ TEST_F(Observers, KnownIssueAnEpisodeThatWaitsForALaterOneOutlastsItsLeader) {
   run(30s);
   std::int64_t told_ms = 0;
   for (const Episode& episode : logged(kFull)) told_ms += episode.until - episode.from;
-  ASSERT_GE(told_ms, 5000);
-  known_issue::fails("outage-garbles-events", [&] { EXPECT_EQ(told_ms, 10'000); });
+  EXPECT_EQ(told_ms, 5000 + 17'000);
 }
 
-// For 25 s no replica hears s0, which forwards on. The leader stays.
+// For a while no replica hears s0, which forwards on. The leader stays.
 class CutServer : public Observers {
  protected:
-  std::vector<Episode> episodes_through_the_cut() {
-    region.cut_off(server_id(0), true);
-    unheard.insert(server_id(0));
+  void flood_through_a_cut_of(Duration length) {
+    cut(server_id(0), true);
     region.offer(server_id(0), kFlood);
-    run(25s);
-    region.cut_off(server_id(0), false);
-    unheard.clear();
+    run(length);
+    cut(server_id(0), false);
     run(5s);
     region.stop_traffic();
     run(30s);
     kill(allocator_id(1));
     leader = allocator_id(2);
     run(30s);
-    std::vector<Episode> told = logged(kFull);
-    std::ranges::sort(told, {}, &Episode::from);
-    return told;
-  }
-
-  void expect_each_second_once(const std::vector<Episode>& told, telemetry::Second seconds) const {
-    std::int64_t reached = began * 1000;
-    for (const Episode& episode : told) EXPECT_EQ(std::exchange(reached, episode.until), episode.from);
-    EXPECT_EQ(reached, (began + seconds) * 1000);
   }
 
   const telemetry::Second began = region.now();
 };
 
 TEST_F(CutServer, HasItsTimeToldThoughTheCapIsStillFullAsItReturns) {
-  expect_each_second_once(episodes_through_the_cut(), 30);
+  flood_through_a_cut_of(25s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 30) * 1000}));
 }
 
-TEST_F(CutServer, KnownIssueSplitsNoEpisode) {
+TEST_F(CutServer, SplitsNoEpisode) {
   region.offer(server_id(0), kFlood);
   run(10s);
-  const std::vector<Episode> told = episodes_through_the_cut();
-  expect_each_second_once(told, 40);
-  ASSERT_LE(told.size(), 3);
-  known_issue::fails("cut-denies-an-episode", [&] { EXPECT_THAT(told, testing::SizeIs(1)); });
+  flood_through_a_cut_of(25s);
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 40) * 1000}));
+  EXPECT_THAT(logged(traffic_unknown(0)), ElementsAre());
+}
+
+TEST_F(CutServer, ThatStaysAwayLongHasItsTrafficCalledUnknown) {
+  flood_through_a_cut_of(60s);
+  EXPECT_THAT(logged(traffic_unknown(0)), ElementsAre(Episode{(began - 1) * 1000, (began + 59) * 1000}));
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{(began + 59) * 1000, (began + 65) * 1000}));
 }
 
 // Only a0 runs.
@@ -434,24 +529,113 @@ TEST_P(SurvivorAndNewLeader, TellOfEachEpisodeOnce) {
   run(100ms * (random() % 15));
   is_survivor_late = false;
   run(30s);
-  std::vector<Episode> told = logged(kFull);
-  std::ranges::sort(told, {}, &Episode::from);
-  ASSERT_EQ(told.size(), episodes.size());
-  // See Conditions.KnownIssueABeginningThatWasUnheardKeepsItsTime.
-  if (told.back().from < told.back().until)
-    told.back().from = std::min(told.back().from, episodes.back().from);
-  EXPECT_EQ(told, episodes);
+  EXPECT_EQ(logged(kFull), episodes);
 }
 
-TEST_F(Survivor, KnownIssueTellsOfNodesThoughTheOthersAreBackFirst) {
+TEST_F(Survivor, TellsOfNodesThoughTheOthersAreBackFirst) {
   const Episode episode = lose_a_server_for_a_while();
   kill(kSurvivor);
   end_outage(allocator_id(1));
   start(kSurvivor);
   run(30s);
-  const std::vector<Episode> told = logged(condition_id(server_id(2)));
-  ASSERT_THAT(told, testing::IsSubsetOf({episode})) << "it invents nothing";
-  known_issue::fails("restarted-survivor-loses-events", [&] { EXPECT_THAT(told, ElementsAre(episode)); });
+  EXPECT_THAT(logged(condition_id(server_id(2))), ElementsAre(episode));
+}
+
+TEST_F(Survivor, ThatComesBackLastTellsOfNoNodeWhoseReturnItMissed) {
+  kill(server_id(2));
+  run(10s);
+  kill(kSurvivor);
+  start(server_id(2));
+  end_outage(allocator_id(1));
+  start(kSurvivor);
+  run(30s);
+  EXPECT_THAT(logged(condition_id(server_id(2))), ElementsAre());
+}
+
+TEST_F(Survivor, OrNoneAtAllHasTheOutageLoggedAsUnwatched) {
+  const telemetry::Second from = region.now() - 10;
+  kill(kSurvivor);
+  const telemetry::Second until = lose_a_server_for_a_while().until / 1000 + 10;
+  end_outage(allocator_id(1));
+  ASSERT_THAT(logged(telemetry::kNodesUnknown), testing::SizeIs(1));
+  const Episode span = logged(telemetry::kNodesUnknown)[0];
+  EXPECT_THAT(from - span.from / 1000, testing::AllOf(testing::Ge(0), testing::Le(telemetry::kMarkStep + 2)));
+  EXPECT_THAT(span.until / 1000 - until, testing::AllOf(testing::Ge(0), testing::Le(2)));
+}
+
+TEST_F(Observers, LogNoUnwatchedTimeForAnOrdinaryElection) {
+  kill(allocator_id(1));
+  leader.reset();
+  run(3s);
+  leader = allocator_id(2);
+  run(30s);
+  EXPECT_THAT(logged(telemetry::kNodesUnknown), ElementsAre());
+}
+
+// Three caps fill and ease at random on all servers, while nodes fail. With even seeds, records are lost too.
+class RandomFaults : public Observers, public testing::WithParamInterface<int> {
+ protected:
+  void play(int seconds) {
+    for (; seconds > 0; --seconds) {
+      region.stop_traffic();
+      for (std::uint16_t cap = 0; cap < 3; ++cap) {
+        telemetry::Line line = kFlood;
+        line.key = telemetry::key_of(1 + cap, Direction::kIngress);
+        if (random() % 12 == 0) places_[cap] = random() % 6;
+        if (places_[cap] >= 3 || !region.is_up(server_id(places_[cap]))) continue;
+        region.offer(server_id(places_[cap]), line);
+        history.note(condition_id(wire::Condition::CAP_FULL, line.key), region.now());
+      }
+      run(1s);
+    }
+  }
+
+  void take_away(const std::vector<NodeId>& nodes, int seconds) {
+    for (const NodeId node : nodes) kill(node);
+    if (leader && !region.is_up(*leader)) leader.reset();
+    play(1 + seconds);
+    for (const NodeId node : nodes) start(node);
+    play(3);
+    leader = allocator_id(random() % 3);
+  }
+
+  void inject_a_fault(bool loses_records) {
+    const NodeId server = server_id(random() % 3);
+    const int seconds = static_cast<int>(random() % (loses_records ? 60 : 20));
+    switch (random() % (loses_records ? 6 : 4)) {
+      case 0:
+        return take_away({*leader}, 1);
+      case 1:
+        return take_away({allocator_id(0), allocator_id(1), allocator_id(2)}, 5 * seconds);
+      case 2:
+      case 3:
+        cut(server, true);
+        random() % 2 == 0 ? play(seconds) : take_away({*leader}, seconds);
+        return cut(server, false);
+      case 4:
+        return take_away({server}, seconds);
+      default:
+        return take_away({server, *leader}, seconds);
+    }
+  }
+
+  telemetry::TrueHistory history;
+
+ private:
+  std::array<std::uint16_t, 3> places_{0, 1, 5};  // A server, or none.
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaults, testing::Range(1, 31));
+
+TEST_P(RandomFaults, LeaveEveryEventTrueOrSaidToBeUncertain) {
+  random.seed(GetParam());
+  const bool loses_records = GetParam() % 2 == 0;
+  for (int fault = 0; fault < 12; ++fault) {
+    inject_a_fault(loses_records);
+    play(static_cast<int>(2 + random() % 30));
+  }
+  region.stop_traffic();
+  run(60s);
+  history.check(log, /*may_be_unknown=*/loses_records);
 }
 
 }  // namespace

@@ -169,7 +169,8 @@ std::string summary_of(const wire::Condition& condition) {
     return ended ? "nodes are watched again" : "events about nodes may be incomplete";
   const std::string subject = node_of(id) ? to_string(*node_of(id)) : "every server";
   if (!is_about_traffic(id)) return subject + (ended ? " is heard again" : " has fallen silent");
-  return fmt::format("events about caps {} the traffic of {}", ended ? "again include" : "leave out", subject);
+  return fmt::format("events about caps {} the traffic of {}", ended ? "again include" : "leave out",
+                     subject);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "lease/terms.h"
 #include "telemetry/billing/recovery/run_announcer.h"
+#include "telemetry/events/unknown_traffic.h"
 #include "telemetry/explain/other_ends.h"
 
 namespace tidegate::telemetry {
@@ -106,10 +107,6 @@ void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
        ++second) {
     survive(complain_, [&] { strandings_.append(second, strandings); });
   }
-}
-
-void Hub::note_watched(Second second) {
-  if (clock_.is_set()) survive(complain_, [&] { held_events_.note_watched(second); });
 }
 
 void Hub::store_held_events(const wire::EventLogImage& events) {
@@ -357,46 +354,17 @@ void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& quer
 void Hub::losing_caps(Instant now, Second second, Swept done) {
   sweep(now, gatherer_, sweep_of(now, second, /*only_losing=*/true),
         [this, done = std::move(done)](Instant at, Rates rates, std::size_t lines) {
-          rates.hides_traffic = hides_traffic(rates);
+          if (!survive(complain_, [&] { find_unknown_traffic(rates, servers_, book_); }))
+            rates.unknown = rates.missing;
           done(at, std::move(rates), lines);
         });
 }
 
 Second Hub::skip_downtime(Second second) {
   const Second start = interval_of(second);
-  const auto is_booked = [&](NodeId server) {
-    const auto account = book_.accounts().find(server.index);
-    return account != book_.accounts().end() && account->second.until >= start + kInterval;
-  };
-  bool is_empty = std::ranges::any_of(servers_, is_booked) &&
-                  std::ranges::all_of(
-                      servers_, [&](NodeId server) { return is_booked(server) || silent_.contains(server); });
-  const auto has_run = [](const auto& part) { return part.second.recorded.any(); };
-  const auto look = [&] { is_empty = std::ranges::none_of(book_.coverage(start).parts(), has_run); };
-  return is_empty && survive(complain_, look) && is_empty ? start + kInterval : second;
-}
-
-// A server that runs makes a statement in every interval.
-bool Hub::hides_traffic(const Rates& rates) {
-  const ServerAccounts& accounts = book_.accounts();
-  std::optional<Coverage> coverage;
-  const auto was_off = [&](NodeId server) {
-    if (!coverage) survive(complain_, [&] { coverage = book_.coverage(interval_of(rates.second)); });
-    const Coverage::Part part = coverage ? coverage->part(server.index) : Coverage::Part{};
-    return (part.idle & ~part.recorded & ~part.doubted).test(rates.second % kInterval);
-  };
-  const auto may_have_run = [&](NodeId server) {
-    if (!accounts.contains(server.index)) return true;
-    const ServerAccount& account = accounts.at(server.index);
-    const Second until = std::max(account.began, account.until) + (account.stopped ? 0 : kInterval);
-    return Span{account.began, until}.contains(rates.second) &&
-           (rates.second >= account.until || !was_off(server));
-  };
-  const auto has_left_since = [&](const auto& entry) {
-    return Span{entry.second.began, entry.second.served_until()}.contains(rates.second) &&
-           std::ranges::count(servers_, server_id(entry.first)) == 0;
-  };
-  return std::ranges::any_of(rates.missing, may_have_run) || std::ranges::any_of(accounts, has_left_since);
+  bool is_empty = false;
+  survive(complain_, [&] { is_empty = is_downtime(start, servers_, silent_, book_); });
+  return is_empty ? start + kInterval : second;
 }
 
 std::string Hub::name_of(Serial serial) {

@@ -14,11 +14,11 @@
 #include "telemetry/billing/recovery/reconciler.h"
 #include "telemetry/billing/usage_report.h"
 #include "telemetry/clock/region_clock.h"
+#include "telemetry/events/held_events.h"
 #include "telemetry/explain/busiest.h"
 #include "telemetry/explain/explanation.h"
 #include "telemetry/explain/membership_log.h"
 #include "telemetry/explain/stranding_log.h"
-#include "telemetry/rates/held_events.h"
 #include "telemetry/rates/ranking.h"
 #include "telemetry/rates/rate_cache.h"
 #include "telemetry/reader_queue.h"
@@ -94,8 +94,6 @@ class Hub {
   void note_strandings(Instant now, std::span<const Stranding> strandings);
 
   // See HeldEventStore. It stores no events before level 2.
-  void note_watched(Second second);
-  [[nodiscard]] Second watched_until() const { return held_events_.watched_until(); }
   void store_held_events(const wire::EventLogImage& events);
   [[nodiscard]] const wire::EventLogImage& stored_events() const { return held_events_.stored(); }
 
@@ -153,7 +151,6 @@ class Hub {
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);
   [[nodiscard]] SweepOrder sweep_of(Instant now, Second second, bool only_losing = false) const;
-  [[nodiscard]] bool hides_traffic(const Rates& rates);
   void ask_for_busiest(Instant now, Second second);
   void finish_busiest(Instant now, Second second, const Answers& answers,
                       const std::vector<Suspect>& suspects);

@@ -18,7 +18,8 @@ inline constexpr Feature kUnknownSpanEvents{kThirdLevel};
 // Books list the processes that have worked on them, so that a server can tell its own region from a clone.
 inline constexpr Feature kBookRuns{kThirdLevel};
 
-// The record of a cold start says whether time daemons have borne it out, and by how much clocks contradict it.
+// The record of a cold start says whether time daemons have borne it out, and by how much clocks contradict
+// it.
 inline constexpr Feature kCheckedColdStarts{kThirdLevel};
 
 }  // namespace tidegate

@@ -20,7 +20,8 @@ bool is_full(const Line& sum, const Traffic& traffic) {
   const std::uint64_t refused = traffic.dropped_by(Cause::kOverCap);
   if (may_be_held_at_cap(sum, 1)) return true;
   return refused + traffic.marked > 0 &&
-         static_cast<double>(sum.passed() + refused) >= kFullFrom * static_cast<double>(cap_bytes(sum));
+         static_cast<double>(sum.passed() + traffic.dropped_below_cap() + refused) >=
+             kFullFrom * static_cast<double>(cap_bytes(sum));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/node_id.h"
@@ -63,7 +64,9 @@ struct Rates {
   std::vector<CapRate> caps;    // Sorted by key.
   std::uint64_t digest = 0;     // Of the caps. Two replicas that heard the same servers agree on it.
   bool is_early = false;        // Some drops may be those of a burst, which only later seconds will show.
-  bool hides_traffic = false;   // A server that is missing, or has left since, may have run in that second.
+  std::set<NodeId> passed;      // Missing servers that have recorded later seconds.
+  std::vector<NodeId>
+      unknown;  // Servers that are missing, or have left since, and may have run in that second.
 };
 
 }  // namespace tidegate::telemetry

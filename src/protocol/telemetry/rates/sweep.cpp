@@ -140,6 +140,7 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
         key = take(heard->second.answer.rates(), key);
       } else if (key != kEnd) {
         rates_.missing.push_back(server);
+        if (heard != answers.end() && heard->second.answer.rates().passed()) rates_.passed.insert(server);
         entry = next_keys_.erase(entry);
         continue;
       }
@@ -277,8 +278,10 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
   wire::Answer whole;
   wire::Answer::Rates& answer = *whole.mutable_rates();
   const Second second = question.second();
+  const Span held = log.seconds_from(second);
+  answer.set_passed(held.until > second + 1);
   // A process on a disk that has been lost may have run in the log's first second.
-  if (!log.seconds_from(second).contains(second) || log.seconds_from(0).from == second) return whole;
+  if (!held.contains(second) || log.seconds_from(0).from == second) return whole;
   // If the server forwarded on while its samples were held up, the late one took part of the next second too.
   // If it stood still, its drops are known well enough, but not in which second it forwarded.
   const bool is_listing = !question.only_losing() && question.key_steps().empty();
@@ -290,6 +293,7 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
   const std::vector<wire::Spell> spells = log.spells(log.with_whole_stalls({second, second + 1}));
   const std::optional<double> socket_loss = socket_loss_in(second, spells);
   if (!socket_loss) return whole;
+  answer.clear_passed();
   answer.set_recorded(true);
   answer.set_socket_loss(*socket_loss);
 

@@ -1,23 +1,42 @@
 #pragma once
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "config/events/event_log.h"
-#include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
 
 namespace tidegate::telemetry {
 
-// The conditions that a replica has seen begin and end, until they are saved.
+inline constexpr ConditionId kNodesUnknown = condition_id(wire::Condition::NODES_UNKNOWN, 0);
+
+// One stretch of a condition, in Unix milliseconds.
+struct Episode {
+  static constexpr std::int64_t kOpen = std::numeric_limits<std::int64_t>::max();
+
+  std::int64_t from = 0;  // 0 if it began before the events that were read.
+  std::int64_t until = kOpen;
+
+  bool operator==(const Episode&) const = default;
+  [[nodiscard]] bool overlaps(const Episode& other) const {
+    return *this == other || (from < other.until && other.from < until);
+  }
+};
+
+// The episodes that have begun or ended in the log since that position, in the log's order.
+[[nodiscard]] std::map<ConditionId, std::vector<Episode>> episodes_after(EventPosition position,
+                                                                         const EventLog& log);
+
+// The events about nodes that a replica has seen, until they are saved.
 class HeldEvents {
  public:
   explicit HeldEvents(const EventLog& log) : base_(log.newest()), draft_(log.share()) {}
 
-  // What must outlast a restart. Events about caps are found again in the servers' records.
-  [[nodiscard]] wire::EventLogImage about_nodes() const;
-  HeldEvents(const wire::EventLogImage& about_nodes, const EventLog& log, const Region& region);
+  // To outlast a restart.
+  [[nodiscard]] wire::EventLogImage image() const;
+  HeldEvents(const wire::EventLogImage& image, const EventLog& log, const Region& region);
 
   // The log as it would be with these events. Write the next report against it.
   [[nodiscard]] const EventLog& draft() const { return draft_; }
@@ -27,9 +46,13 @@ class HeldEvents {
   // Whether `log` shows that a leader missed this replica, and so was watching the region itself.
   [[nodiscard]] bool was_cut_off(NodeId self, const EventLog& log) const;
 
+  // It may have been the one that was cut off. So it reports only whole episodes, from times in which the log
+  // says that no leader watched.
+  void keep_to_unknown_spans() { is_doubted_ = true; }
+
   // The next events that `log` lacks, oldest first. An episode that another replica has reported is left out.
-  [[nodiscard]] std::optional<wire::Observations> next_report(const EventLog& log,
-                                                              const Region& region) const;
+  [[nodiscard]] std::optional<wire::Observations> next_report(const EventLog& log, const Region& region,
+                                                              std::size_t most_events) const;
 
   // Whether some are not due because the log holds a later episode of their condition open.
   [[nodiscard]] bool has_waiting(const EventLog& log, const Region& region) const;
@@ -48,6 +71,7 @@ class HeldEvents {
   EventLog draft_;
   Turns held_;
   std::size_t count_ = 0;
+  bool is_doubted_ = false;
 };
 
 // Tells a replica's next process what the log of events may lack. Throws StorageError.
@@ -57,17 +81,12 @@ class HeldEventStore {
 
   [[nodiscard]] const wire::EventLogImage& stored() const { return stored_; }
 
-  // Takes HeldEvents::about_nodes(), and does nothing unless they differ from the last ones.
+  // Takes HeldEvents::image(), and does nothing unless they differ from the last ones.
   void store(const wire::EventLogImage& events);
-
-  // Up to that second a leader watched, and could save what it saw. 0 if that is not known.
-  [[nodiscard]] Second watched_until() const { return watched_until_; }
-  void note_watched(Second second);  // It writes once a minute.
 
  private:
   Database& database_;
   wire::EventLogImage stored_;
-  Second watched_until_ = 0;
 };
 
 }  // namespace tidegate::telemetry

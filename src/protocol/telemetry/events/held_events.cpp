@@ -1,18 +1,30 @@
-#include "telemetry/rates/held_events.h"
+#include "telemetry/events/held_events.h"
 
 #include <algorithm>
 #include <span>
 
-#include "telemetry/rates/condition_watch.h"
-#include "telemetry/rates/episodes.h"
 #include "telemetry/storage/seal.h"
 
 namespace tidegate::telemetry {
 
-wire::EventLogImage HeldEvents::about_nodes() const {
+std::map<ConditionId, std::vector<Episode>> episodes_after(EventPosition position, const EventLog& log) {
+  std::map<ConditionId, std::vector<Episode>> all;
+  for (const EventLog::Entry* entry : log.after(position, EventLog::kMostEvents)) {
+    const wire::Event event = entry->event();
+    if (!event.has_condition()) continue;
+    std::vector<Episode>& episodes = all[id_of(event.condition())];
+    if (!event.condition().ended()) {
+      episodes.push_back({.from = event.unix_ms()});
+    } else {
+      (episodes.empty() ? episodes.emplace_back() : episodes.back()).until = event.unix_ms();
+    }
+  }
+  return all;
+}
+
+wire::EventLogImage HeldEvents::image() const {
   wire::EventLogImage image;
   for (const auto& [id, turns] : held_) {
-    if (!node_of(id)) continue;
     for (const wire::Event& event : turns) image.add_entries()->set_event(event.SerializeAsString());
     image.mutable_forgotten()->set_version(base_.version);
     image.mutable_forgotten()->set_step(base_.step);
@@ -20,20 +32,20 @@ wire::EventLogImage HeldEvents::about_nodes() const {
   return image;
 }
 
-HeldEvents::HeldEvents(const wire::EventLogImage& about_nodes, const EventLog& log, const Region& region)
-    : base_{about_nodes.forgotten().version(), about_nodes.forgotten().step()}, draft_(log.share()) {
-  for (const wire::EventLogImage::Entry& entry : about_nodes.entries()) {
+HeldEvents::HeldEvents(const wire::EventLogImage& image, const EventLog& log, const Region& region)
+    : base_{image.forgotten().version(), image.forgotten().step()}, draft_(log.share()) {
+  for (const wire::EventLogImage::Entry& entry : image.entries()) {
     wire::Observations report;
     report.set_after(draft_.observed());
     if (report.add_events()->ParseFromString(entry.event())) hold(report, region);
   }
 }
 
-bool HeldEvents::has_room() const { return static_cast<double>(count_) < kObservationBurst; }
+bool HeldEvents::has_room() const { return count_ < EventLog::kMostEvents / 10; }
 
 void HeldEvents::hold(const wire::Observations& report, const Region& region) {
   draft_.add_observations(report, base_.version, region);
-  for (const wire::Event& event : report.events()) held_[id_of(event)].push_back(event);
+  for (const wire::Event& event : report.events()) held_[id_of(event.condition())].push_back(event);
   count_ += report.events_size();
 }
 
@@ -46,8 +58,7 @@ HeldEvents::Unsaved HeldEvents::unsaved_in(const EventLog& log, const Region& re
   if (base_ < log.forgotten() || base_ > log.newest()) return unsaved;
   auto saved = episodes_after(base_, log);
   for (const auto& [id, turns] : held_) {
-    if (const std::optional<NodeId> node = node_of(id); node && !is_listed(*node, region) && !log.is_open(id))
-      continue;
+    if (!node_of(id) || (!is_listed(*node_of(id), region) && !log.is_open(id))) continue;
     const std::vector<Episode>& logged = saved[id];
     for (auto turn = turns.begin(); turn != turns.end();) {
       const wire::Event* beginning = turn->condition().ended() ? nullptr : &*turn++;
@@ -57,6 +68,10 @@ HeldEvents::Unsaved HeldEvents::unsaved_in(const EventLog& log, const Region& re
       const auto is_told = [&](const Episode& other) {
         return other.until != Episode::kOpen && other.overlaps(own);
       };
+      const auto contains_it = [&](const Episode& span) {
+        return beginning != nullptr && end != nullptr && span.from <= own.from && own.until <= span.until;
+      };
+      if (is_doubted_ && std::ranges::none_of(saved[kNodesUnknown], contains_it)) continue;
       const wire::Event* next = log.is_open(id) ? end : beginning;
       if (next == nullptr || std::ranges::any_of(logged, is_told)) continue;
       if (next == end && !logged.empty() && logged.back().from > own.until) {
@@ -74,13 +89,14 @@ bool HeldEvents::has_waiting(const EventLog& log, const Region& region) const {
   return unsaved_in(log, region).has_waiting;
 }
 
-std::optional<wire::Observations> HeldEvents::next_report(const EventLog& log, const Region& region) const {
+std::optional<wire::Observations> HeldEvents::next_report(const EventLog& log, const Region& region,
+                                                          std::size_t most_events) const {
   std::vector<const wire::Event*> due = unsaved_in(log, region).due;
   if (due.empty()) return std::nullopt;
   std::ranges::stable_sort(due, {}, &wire::Event::unix_ms);
   wire::Observations report;
   report.set_after(log.observed());
-  for (const wire::Event* event : std::span(due).first(std::min(due.size(), kMostObservationsPerReport)))
+  for (const wire::Event* event : std::span(due).first(std::min(due.size(), most_events)))
     *report.add_events() = *event;
   return report;
 }
@@ -89,14 +105,6 @@ HeldEventStore::HeldEventStore(Database& database) : database_(database) {
   database_.define("CREATE TABLE IF NOT EXISTS held_events (id INTEGER PRIMARY KEY, events BLOB)");
   if (Rows rows = database_.query("SELECT events FROM held_events"); rows.next())
     stored_ = unseal<wire::EventLogImage>(rows.bytes(0)).value_or(stored_);
-  database_.define("CREATE TABLE IF NOT EXISTS watched (id INTEGER PRIMARY KEY, until INTEGER)");
-  watched_until_ = database_.integer("SELECT until FROM watched");
-}
-
-void HeldEventStore::note_watched(Second second) {
-  if (second / 60 == watched_until_ / 60) return;
-  watched_until_ = second;
-  database_.run("INSERT OR REPLACE INTO watched VALUES (0, ?)", second);
 }
 
 void HeldEventStore::store(const wire::EventLogImage& events) {
