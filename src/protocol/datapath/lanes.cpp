@@ -267,7 +267,6 @@ bool Lanes::is_flood(const Gate& gate) const {
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
-  if (gate.tcp.is_mostly_tcp() && rate_of(gate) > 37e6 && gate.slice_is_all) return true;
   if ((gate.tcp.is_mostly_tcp() || has_minimum_in_use(gate)) &&
       packets_per_second(gate) < tuning::kCheapPackets)
     return false;
