@@ -24,7 +24,6 @@ struct LaneState {
   Instant used_at = kLongAgo;       // When workers were last found to have counted something.
   Instant tried_at = kLongAgo;      // To open it.
   Instant unsettled_at = kLongAgo;  // When the slice was last less than all of this server's part.
-  Instant outgrown_at = kLongAgo;   // When it last overflowed with nothing more to be had.
 
   // Of a shallow lane.
   Instant checked_at = kLongAgo;

@@ -70,7 +70,7 @@ class LaneRules {
 
   [[nodiscard]] LaneRuling police(Instant now, const PacketHeader& header, auto& route) {
     if (drop_if_blocked(route, header.length)) return {Verdict::kDrop};
-    const Precedence precedence{classify(header, route), header.markable, header.is_tcp()};
+    const Precedence precedence{classify(header, route), header.markable};
     LaneRuling ruling{Verdict::kForward};
     bool defers = false;
     for (auto& stop : route) {
@@ -227,12 +227,6 @@ class LaneRules {
     LaneNotes& notes = core_.notes(stop);
     Duration limit = kDeepestSlowBucket;
     Fit fit = Fit::kRoom;
-    if (precedence.is_tcp && stop.is(LaneTerms::kDrops) && stop.terms->depth.get() == kDeepestBucket) {
-      const int eighths = !stop.is(LaneTerms::kFull) || precedence.priority == Priority::kLight ? 8
-                          : precedence.priority == Priority::kFair ? tuning::kFairEighths : tuning::kExcessEighths;
-      const std::int64_t room = (eighths * kDeepestBucket / 8 - (notes.drained_at - now)).count() >> 18;
-      if (room >= 0 && room < 16 && roll() < (kCertain >> 1 >> room)) return Fit::kNoRoom;
-    }
     if (stop.is(LaneTerms::kFull)) {
       const Duration eighth{stop.terms->depth.get().count() >> 3U};
       const Duration backlog = notes.drained_at - now;

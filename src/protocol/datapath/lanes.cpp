@@ -37,13 +37,6 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
   return gate.demand.rate() / gate.lane.packet_bytes;
 }
 
-// A report's packet is drawn by its bytes, so it is the harmonic mean that is unbiased. But all offloaded
-// packets are as likely to be drawn as a full one, so each counts for its segments.
-[[nodiscard]] float mean_with(double mean, double length) {
-  const double weight = std::max(length, tuning::kFullPacket) / std::max(mean, tuning::kFullPacket);
-  return static_cast<float>((31 + weight) / (31 / mean + weight / length));
-}
-
 // The depth at which a light address's jumbo packet fits above the excess packets. Small packets say nothing
 // of the next one's length.
 [[nodiscard]] Duration jumbo_depth(const Gate& gate) {
@@ -61,7 +54,6 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
 }
 
 [[nodiscard]] Duration shallow_depth(const Gate& gate) {
-  if (gate.tcp.is_mostly_tcp()) return kDeepestBucket;
   return std::max(std::min(busy_depth(gate), tuning::kDeepestFullLane), jumbo_depth(gate));
 }
 
@@ -162,7 +154,10 @@ void Lanes::read_arrivals(Instant now) {
       count_sample(now, gate, arrival);
       continue;
     }
-    gate.lane.packet_bytes = mean_with(gate.lane.packet_bytes, std::max(1U, arrival.length));
+    // A report's packet is drawn by bytes, so it is the harmonic mean that is unbiased.
+    const float per_byte = 1 / gate.lane.packet_bytes;
+    gate.lane.packet_bytes =
+        1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
     gate.tcp.count(now, static_cast<double>(arrival.bytes), arrival.is_tcp, gate.shaper);
     gates_.count_demand(now, gate, static_cast<float>(arrival.bytes), std::min(arrival.at, now));
   }
@@ -213,7 +208,6 @@ void Lanes::overflow(Instant now, CapId cap) {
   Gate* const gate = gates_.find(cap);
   if (gate == nullptr || !gate->allowance.is_lent() || (terms_[cap].flags.get() & LaneTerms::kDrops) != 0)
     return;
-  if (gate->slice_is_all || !gates_.has_pool(*gate)) gate->lane.outgrown_at = now;
   close(now, *gate);
   publish(*gate);
 }
@@ -319,10 +313,6 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
   const Bucket& bucket = buckets_[gate.cap];
   if (gate.allowance.is_lent())
     return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
-  // In a queue, TCP seems to fit. Without that delay it would overflow at once.
-  if (gate.tcp.is_mostly_tcp() && packets_per_second(gate) < tuning::kCheapPackets &&
-      (gate.fairness.full || now < std::max(gate.full_at, gate.lane.outgrown_at) + tuning::kOverloadMemory))
-    return false;
   if (!keeps_idle_lanes() && gate.demand.last_arrival() + kWindow < now) return false;
   return gate.held_bytes == 0 && (!is_tight(gate) || (options_.threaded && may_fit_tightly(now, gate))) &&
          (is_slow || tuning::kLaneLumps * lump_to_fit(gate) < depth);

@@ -28,7 +28,7 @@ class TcpGauge {
  private:
   void count_waste(double gap, double bytes, double share);
 
-  float tcp_part_ = 0.5;  // Of the latest bytes. So the first packet decides, until more have come.
+  float tcp_part_ = 0;  // Of the latest bytes.
   float wait_ = 0;      // Seconds, on average.
   // Seconds of the share. The first two are of a short queue, whatever the real one is.
   float backlog_ = 0;
