@@ -52,6 +52,7 @@ class TcpStory : public PolicerStory {
     }
     last_passed[packet.flow] = packet.number;
     last_wait[packet.flow] = now - packet.at;
+    ++passed[packet.flow];
   }
 
   // At 120% of the cap.
@@ -59,7 +60,15 @@ class TcpStory : public PolicerStory {
     for (const Instant end = now + span; now < end; wait(1ms)) send(kBulk, 1500);
   }
 
+  void overload() {
+    gates.set_pool_far(0, false);
+    gates.advise(now, {in(1), 1, {.chance = 0.8, .full = true}, /*slice_is_all=*/true});
+    fill(500ms);
+    passed.clear();
+  }
+
   std::map<Ticket, Sent> waiting;
+  std::map<TcpFlow, int> passed;
   std::map<TcpFlow, int> last_passed;
   std::map<TcpFlow, Duration> last_wait;
 };
@@ -92,6 +101,26 @@ TEST_F(TcpStory, AcknowledgementsGetAheadAgainAfterALongPacketOfTheirFlow) {
     send(kOther, i < 30 ? 300 : 52);
   }
   EXPECT_LT(last_wait.at(kOther), 3ms);
+}
+
+TEST_F(TcpStory, CallBesideADownloadToTheSameAddressLosesNothing) {
+  overload();
+  for (int i = 0; i < 500; ++i) {
+    fill(20ms);
+    send(kNotTcp, 200);
+  }
+  wait(50ms);
+  EXPECT_EQ(passed[kNotTcp], 500);
+}
+
+// If all of it were spared, the flood would leave the download a fifth of the cap.
+TEST_F(TcpStory, FloodOfShortPacketsIsNotSparedAsACallIs) {
+  overload();
+  for (int i = 0; i < 5000; ++i) {
+    for (int j = 0; j < 5; ++j) send(kNotTcp, 200);
+    fill(1ms);
+  }
+  EXPECT_GT(8 * 1500 * passed[kBulk], 5 * 10e6 / 3);
 }
 
 TEST_F(TcpStory, EachFlowStaysInOrderWhateverIsSentOrDropped) {

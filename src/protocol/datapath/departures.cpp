@@ -188,6 +188,7 @@ Instant Policer::try_pay(Instant now, const Path& path, const Packet& packet,
     if (!has(packet.unplaced, i)) gate.shaper.send(now, packet.length);
     gate.joint.count(packet.length);
     gate.forwarded_bytes += packet.length;
+    if (packet.precedence.is_tcp) gate.side_traffic.count_passed_tcp(packet.length);
     if (gate.addresses != nullptr) gate.addresses->count_passed(packet.key_at(gate), packet.length);
     if (packet.marked) gate.marked_bytes += packet.length;
     if (waited == 0s || is_shadow(&gate)) continue;

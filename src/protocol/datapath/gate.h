@@ -10,6 +10,7 @@
 #include "policy/joint_limit.h"
 #include "policy/messages.h"
 #include "policy/pulse_filter.h"
+#include "policy/side_traffic.h"
 #include "policy/tcp_gauge.h"
 
 namespace tidegate {
@@ -59,6 +60,7 @@ struct Gate {
   DemandEstimator demand;
   Evenness evenness;
   TcpGauge tcp;
+  SideTraffic side_traffic;
   PulseFilter pulse;
   JointLimit joint;
   Demand told;                   // What the owner last heard.

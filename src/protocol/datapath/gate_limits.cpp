@@ -70,7 +70,7 @@ void GateTable::retune(Instant now, Gate& gate) const {
     stand_in_for_pool(now, gate, limits);
   if (!has_pool(gate)) {
     gate.tcp.adapt(limits, rate, rate);
-  } else if (gate.fairness.full || gate.has_whole_cap() || now < gate.full_at + tuning::kFullMemory) {
+  } else if (gate.fairness.full || gate.slice_is_all || now < gate.full_at + tuning::kFullMemory) {
     gate.tcp.adapt(limits, rate, cap);
   }
   gate.shaper.set_limits(limits);

@@ -111,10 +111,18 @@ bool LanePolicer::is_enforced(const Charge& charge) const {
       route, [](const Stop& stop) { return !stop.is(LaneTerms::kShadow | LaneTerms::kUncapped); });
 }
 
-bool LanePolicer::meets_full_lane(const Charge& charge) const {
+bool LanePolicer::meets_lane(const Charge& charge, std::uint8_t flags) const {
   Route route = route_of(charge);
   return std::ranges::any_of(
-      route, [](const Stop& stop) { return stop.is(LaneTerms::kFull) && !stop.is(LaneTerms::kShadow); });
+      route, [flags](const Stop& stop) { return (stop.flags & (flags | LaneTerms::kShadow)) == flags; });
+}
+
+LaneQueue LanePolicer::queue_at(Overflows overflowed) const {
+  return std::max(lanes_.queue(overflowed[0]), lanes_.queue(overflowed[1]));
+}
+
+void LanePolicer::note_wait(Instant now, Overflows overflowed, Duration waited) {
+  for (const CapId cap : overflowed) notes_[cap].queued_until.set(now + waited);
 }
 
 // Caps that share a place in `bytes` only make a call shorter.
@@ -159,7 +167,7 @@ void LanePolicer::stop_waiting(const Charge& charge) {
 void LanePolicer::refuse(Instant now, const PacketHeader& header, const Charge& charge, Verdict verdict) {
   Route route = route_of(charge);
   std::ignore = rules().classify(header, route);
-  const bool full = meets_full_lane(charge);
+  const bool full = meets_lane(charge, LaneTerms::kFull);
   for (Stop& stop : route) stop.refuses = !full || stop.is(LaneTerms::kFull);
   rules().book(now, route, header, verdict);
 }

@@ -16,6 +16,9 @@ namespace tidegate {
 class AddressTable;
 class Lanes;
 
+// Whether a packet that finds no room waits at its worker, and what becomes of one that has waited too long.
+enum class LaneQueue : std::uint8_t { kNone, kThenDefer, kThenDrop };
+
 // What one worker decides by itself: the packets whose caps all have lanes. It takes no lock and allocates
 // nothing.
 class LanePolicer {
@@ -42,7 +45,8 @@ class LanePolicer {
 
   [[nodiscard]] bool has_lanes(const Charge& charge) const;
   [[nodiscard]] bool is_enforced(const Charge& charge) const;
-  [[nodiscard]] bool meets_full_lane(const Charge& charge) const;
+  [[nodiscard]] bool meets_lane(const Charge& charge, std::uint8_t flags) const;  // Enforced, with them all.
+  [[nodiscard]] LaneQueue queue_at(Overflows overflowed) const;
 
   // See Worker.
   [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const;
@@ -51,6 +55,9 @@ class LanePolicer {
   // Counts a packet as demand while it waits for police(), which stop_waiting() must precede.
   void start_waiting(Instant now, const PacketHeader& header, const Charge& charge);
   void stop_waiting(const Charge& charge);
+
+  // The first packet of a line has waited for so long, and these lanes still have no room for it.
+  void note_wait(Instant now, Overflows overflowed, Duration waited);
 
   // Books a packet that can be neither policed nor held. Only one that no cap is enforced on may pass.
   void refuse(Instant now, const PacketHeader& header, const Charge& charge, Verdict verdict);
@@ -61,6 +68,7 @@ class LanePolicer {
   // ---- The control thread
 
   [[nodiscard]] const LaneCounts& counts(CapId cap) const { return notes_[cap].counts; }
+  [[nodiscard]] Instant queued_until(CapId cap) const { return notes_[cap].queued_until.get(); }
   [[nodiscard]] boost::lockfree::spsc_queue<Arrival>& arrivals() { return arrivals_; }
   [[nodiscard]] const OtherEndDrops& other_end_drops() const { return other_end_drops_; }
   [[nodiscard]] OtherEndDrops& other_end_drops() { return other_end_drops_; }
@@ -70,7 +78,9 @@ class LanePolicer {
  private:
   friend class LaneRules<LanePolicer>;
 
-  struct alignas(64) Notes : LaneNotes {};
+  struct alignas(64) Notes : LaneNotes {
+    Published<Instant> queued_until;  // About when the packets that wait here will have left.
+  };
 
   using Stop = LaneStop;
   struct Route {

@@ -137,40 +137,6 @@ void Lanes::poll(Instant now) {
   open_ahead(now);
 }
 
-// As of when they came, or a control thread that is late would take dense flows for thin ones.
-void Lanes::read_arrivals(Instant now) {
-  arrivals_.clear();
-  for (LanePolicer* const worker : workers_) {
-    const std::size_t before = arrivals_.size();
-    arrivals_.resize(before + worker->arrivals().read_available());
-    if (arrivals_.size() > before) worker->arrivals().pop(&arrivals_[before], arrivals_.size() - before);
-  }
-  if (options_.kernel != nullptr) options_.kernel->take_arrivals(arrivals_);
-  if (credit_holders() > 1) std::ranges::sort(arrivals_, {}, &Arrival::at);
-  for (const Arrival& arrival : arrivals_) {
-    if (gates_.rate_of(arrival.cap) == kUnlimited) continue;
-    Gate& gate = gates_.open(now, arrival.cap);
-    if (arrival.key != 0) {
-      count_sample(now, gate, arrival);
-      continue;
-    }
-    // A report's packet is drawn by bytes, so it is the harmonic mean that is unbiased.
-    const float per_byte = 1 / gate.lane.packet_bytes;
-    gate.lane.packet_bytes =
-        1 / (per_byte + (1 / static_cast<float>(std::max(1U, arrival.length)) - per_byte) / 32);
-    gate.tcp.count(now, static_cast<double>(arrival.bytes), arrival.is_tcp, gate.shaper);
-    gates_.count_demand(now, gate, static_cast<float>(arrival.bytes), std::min(arrival.at, now));
-  }
-}
-
-void Lanes::count_sample(Instant now, Gate& gate, const Arrival& sample) {
-  if (gate.addresses == nullptr) return;
-  std::ignore = gates_.odds(now, gate, sample.key);
-  gate.addresses->count_offered(sample.key, static_cast<double>(sample.bytes));
-  gate.addresses->count_passed(sample.key, sample.passed_bytes);
-  gate.addresses->publish(sample.key);
-}
-
 // A few at a time, which takes no pass over the others.
 void Lanes::take_back_shed(Instant now) {
   if (!allows_tokens(gates_.state())) shed_.calm_since = now;
@@ -253,10 +219,34 @@ double Lanes::lump_to_fit(const Gate& gate) const {
   return is_pressed() ? std::min<double>(gate.demand.lump(), gate.lane.packet_bytes) : gate.demand.lump();
 }
 
-// More than the control thread should be asked to carry.
+// Such TCP needs a queue, but the control thread's would cost too much, or slow it down by its delay alone.
+// Only that one knows minimums.
+bool Lanes::is_fast_tcp(const Gate& gate) const {
+  if (!gate.tcp.is_mostly_tcp() || options_.never_holds || gates_.limits(group_of(gate.cap)).shadow)
+    return false;
+  const double could_carry = has_minimum_in_use(gate) ? 0 : rate_of(gate) / tuning::kFullPacket;
+  const double bar = tuning::kCheapPackets * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
+  return std::max(could_carry, packets_per_second(gate)) >= bar && !is_thin(gate);
+}
+
+// More than any thread should be asked to hold.
 bool Lanes::is_flood(const Gate& gate) const {
-  const double bar = is_pressed() ? tuning::kDensePackets : tuning::kFloodPackets;
-  return packets_per_second(gate) > bar * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
+  const double leniency = gate.allowance.is_lent() ? tuning::kStillDense : 1;
+  const double packets = packets_per_second(gate) / leniency;
+  if (packets > tuning::kFloodPackets) return true;
+  if (!is_fast_tcp(gate)) return is_pressed() && packets > tuning::kDensePackets;
+  // Senders that do not back off gain nothing by a queue.
+  if (packets > tuning::kCheapPackets)
+    return is_pressed() || (gate.fairness.full && gate.demand.rate() > 2 * rate_of(gate));
+  // Offloaded packets are few, but cost by their bytes. They give up their queue only once the thread that
+  // holds them, and not their lane, has long been what slows them down.
+  return polled_at_ < overrun_at_ + tuning::kStallMemory && queued_until(gate.cap) + kWindow < overrun_at_ &&
+         gate.demand.rate() > leniency * tuning::kDensePackets * tuning::kFullPacket;
+}
+
+void Lanes::press(Instant now) {
+  if (now > std::exchange(pressed_at_, now) + tuning::kTimerSlack) pressed_since_ = now;
+  if (now >= pressed_since_ + kWindow) overrun_at_ = now;
 }
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
@@ -276,7 +266,7 @@ bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
 }
 
 bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
-  if (options_.never_holds) return false;
+  if (options_.never_holds || (is_fast_tcp(gate) && !is_flood(gate))) return false;
   const double tight =
       gate.allowance.is_lent() && gate.lane.shallow ? tuning::kStillDense : tuning::kLaneLoad;
   const bool stays_deep = gate.allowance.is_lent() && !gate.lane.shallow && !gate.fairness.full;
@@ -360,7 +350,8 @@ void Lanes::review(Instant now, Gate& gate) {
   if (allowance.is_lent() && gate.lane.shallow) check_depth(now, gate);
   const bool shallow = wants_shallow(now, gate);
   if (allowance.is_lent_slowly() && is_flood(gate)) close(now, gate);
-  const bool wanted = shallow || options_.never_holds || is_flood(gate) || has_room(now, gate);
+  const bool wanted =
+      shallow || options_.never_holds || is_flood(gate) || is_fast_tcp(gate) || has_room(now, gate);
   if (allowance.is_lent() && (!wanted || shallow != gate.lane.shallow)) close(now, gate);
   // With its lane back, a gate that is being shed would stay.
   const bool is_shed =
@@ -388,7 +379,7 @@ void Lanes::open(Instant now, Gate& gate) {
   const bool must = options_.never_holds || is_flood(gate);
   if (!must && !gate.lane.shallow && is_thin(gate)) depth = slow_depth(gate);
   Duration least_room = is_tight(gate) ? depth * 7 / 8 : depth / 2;
-  if (gate.lane.shallow) least_room = -kDeepestBucket;
+  if (gate.lane.shallow || is_fast_tcp(gate)) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;
   // A lane that overflowed would again, unless its slice has grown since.
   const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest &&
@@ -412,13 +403,18 @@ void Lanes::publish(const Gate& gate) {
   std::uint8_t flags = terms.flags.get() & LaneTerms::kFromLimits;
   flags |= gate.fairness != Fairness{} ? LaneTerms::kBusy : 0;
   terms.repays_backlog.update(!gates_.queued().has_room(gates_, gate));
+  const bool queues = gate.allowance.is_lent() && is_fast_tcp(gate) && !is_flood(gate);
+  const bool has_more = gates_.has_pool(gate) && !gate.slice_is_all;
+  queues_[gate.cap].update(!queues    ? LaneQueue::kNone
+                           : has_more ? LaneQueue::kThenDefer
+                                      : LaneQueue::kThenDrop);
   if (!gate.allowance.is_lent()) return terms.flags.update(flags);
 
   const double rate = rate_of(gate);
   const double demand = gate.demand.rate();
-  const bool drops = gate.lane.shallow || options_.never_holds || is_flood(gate);
+  const bool drops = !queues && (gate.lane.shallow || options_.never_holds || is_flood(gate));
   const bool watched = drops || gate.has_own_slice || gate.told.rate > 0 || demand > kWatchedLoad * rate;
-  flags |= (drops ? LaneTerms::kDrops : 0) | (drops && gate.fairness.full ? LaneTerms::kFull : 0);
+  flags |= (drops ? LaneTerms::kDrops : 0) | ((drops || queues) && gate.fairness.full ? LaneTerms::kFull : 0);
   // Without a queue or tokens, only the owner can make room, but a default slice that is hardly used has it.
   const bool quiet = options_.never_holds && !gate.has_own_slice && gate.told.rate == 0 &&
                      demand < kWatchedLoad * rate &&
@@ -446,40 +442,6 @@ void Lanes::publish(const Gate& gate) {
   terms.newcomers_chance.update(gate.addresses == nullptr ? kCertain
                                                           : to_chance(gate.addresses->newcomers_chance()));
   terms.flags.update(flags);
-}
-
-Lanes::Totals Lanes::count(CapId cap) const {
-  Totals totals{};
-  if (options_.kernel != nullptr) {
-    const KernelPath::CapTotals kernel = options_.kernel->totals(cap);
-    totals = {kernel.spent, kernel.dropped, kernel.marked};
-  }
-  for (const LanePolicer* const worker : workers_) {
-    totals.forwarded_bytes += worker->worker_credit().spent(cap);
-    totals.dropped_bytes += worker->counts(cap).dropped_bytes.get();
-    totals.marked_bytes += worker->counts(cap).marked_bytes.get();
-  }
-  return totals;
-}
-
-void Lanes::gather(Gate& gate) {
-  if (gates_.rate_of(gate.cap) == kUnlimited) return;
-  const Totals totals = count(gate.cap);
-  Totals& before = gathered_[gate.cap];
-  if (totals == before) return;
-  gate.forwarded_bytes += totals.forwarded_bytes - before.forwarded_bytes;
-  gate.dropped_bytes[static_cast<std::size_t>(gate.lane.cause)] +=
-      totals.dropped_bytes - before.dropped_bytes;
-  gate.marked_bytes += totals.marked_bytes - before.marked_bytes;
-  gate.lane.used_at = polled_at_;
-  before = totals;
-}
-
-bool Lanes::has_new_drops(CapId cap) const {
-  const Totals totals = count(cap);
-  const Totals& before = gathered_[cap];
-  return (totals.dropped_bytes != before.dropped_bytes || totals.marked_bytes != before.marked_bytes) &&
-         gates_.rate_of(cap) != kUnlimited;
 }
 
 bool Lanes::lets_go(Instant now, Gate& gate, bool at_once) {

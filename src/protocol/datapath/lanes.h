@@ -14,7 +14,8 @@ namespace tidegate {
 //
 // A slice with room gets a deep bucket, and loses it when that overflows. A dense flow of a full cap gets a
 // shallow one, since depth costs rate, and workers drop what overflows. A thin slice gets a slow
-// bucket if it has plenty of room, and otherwise none.
+// bucket if it has plenty of room, and otherwise none. Fast TCP keeps a deep bucket whatever its load, and
+// what overflows waits at the workers.
 class Lanes {
  public:
   struct Options {
@@ -35,6 +36,7 @@ class Lanes {
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
   [[nodiscard]] const AddressChances& chances() const { return gates_.address_chances(); }
   [[nodiscard]] float cap_bytes(CapId cap) const { return cap_bytes_[cap].get(); }  // A second.
+  [[nodiscard]] LaneQueue queue(CapId cap) const { return queues_[cap].get(); }
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
   [[nodiscard]] std::size_t worker_count() const { return workers_.size(); }
 
@@ -59,9 +61,9 @@ class Lanes {
   // A worker has found no room in the cap's lane.
   void overflow(Instant now, CapId cap);
 
-  // The control thread is falling behind, so for a while every dense flow keeps to its lane.
-  void press(Instant now) { pressed_until_ = now + tuning::kOverloadMemory; }
-  [[nodiscard]] bool is_pressed() const { return polled_at_ < pressed_until_; }
+  // A thread that takes held packets is falling behind, so for a while every dense flow keeps to its lane.
+  void press(Instant now);
+  [[nodiscard]] bool is_pressed() const { return polled_at_ < pressed_at_ + tuning::kOverloadMemory; }
 
   // ---- For the GateTable
 
@@ -94,6 +96,9 @@ class Lanes {
   [[nodiscard]] Totals count(CapId cap) const;
   [[nodiscard]] double lump_to_fit(const Gate& gate) const;
   [[nodiscard]] bool is_flood(const Gate& gate) const;
+  [[nodiscard]] bool is_fast_tcp(const Gate& gate) const;
+  [[nodiscard]] Instant queued_until(CapId cap) const;
+  [[nodiscard]] Duration follow_queue(Instant now, Gate& gate, double bytes) const;
   [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;
   [[nodiscard]] Duration slow_depth(const Gate& gate) const;
   [[nodiscard]] bool has_slow_room(const Gate& gate) const;
@@ -118,12 +123,15 @@ class Lanes {
   Buckets buckets_;
   CapArray<LaneTerms> terms_;  // Those of an ordinary cap take no memory until it has had a lane.
   CapArray<Published<float>> cap_bytes_;
+  CapArray<Published<LaneQueue>> queues_;
   CapArray<Totals> gathered_;
   std::vector<Arrival> arrivals_;  // Kept for its memory.
 
   Instant polled_at_ = kLongAgo;
-  Instant pressed_until_ = kLongAgo;
-  Ring<CapId> retries_;  // Lanes to open without waiting for a packet.
+  Instant pressed_at_ = kLongAgo;
+  Instant pressed_since_ = kLongAgo;  // Without a break.
+  Instant overrun_at_ = kLongAgo;     // When that had last gone on for longer than a stall would explain.
+  Ring<CapId> retries_;               // Lanes to open without waiting for a packet.
   Instant retry_at_ = kLongAgo;
   Ring<CapId> new_caps_;
   std::size_t opened_at_once_ = 0;  // Since the last poll.

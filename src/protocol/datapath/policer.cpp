@@ -55,6 +55,13 @@ namespace {
   return std::ranges::any_of(odds, &Odds::is_guaranteed);
 }
 
+// Whether every full cap spares the packet as side traffic.
+[[nodiscard]] bool try_spare(const Path& path, const Packet& packet) {
+  return !packet.precedence.is_tcp && meets_full(path) && std::ranges::all_of(path, [&](Gate* gate) {
+    return !gate->fairness.full || gate->side_traffic.try_spare(packet.length);
+  });
+}
+
 [[nodiscard]] bool minimums_fill_slice(const Gate& gate) {
   return gate.addresses == nullptr ||
          (!gate.slice_is_all && gate.addresses->guaranteed_rate() > tuning::kFairPart * gate.shaper.rate());
@@ -259,6 +266,10 @@ double Policer::classify(Instant now, const Path& path, Packet& packet) {
     return 0;
   } else if (least.chance == 1 ? is_thinned : is_light_past_ceiling(path, odds, packet.strictest)) {
     packet.precedence.priority = Priority::kLight;
+  }
+  if (!packet.precedence.is_favoured() && try_spare(path, packet)) {
+    packet.precedence.priority = Priority::kLight;
+    return 0;
   }
   // Credit changes whose packets go first, but not how many are worth asking for.
   return luck / (tuning::kFairPart * least.passing);

@@ -13,9 +13,6 @@ constexpr std::size_t kCrowdedTickets = kMaxHeldPackets - kMaxHeldPackets / 16;
 // Finding the surplus takes a look at every packet. Among many caps, one's would not be worth that.
 constexpr std::size_t kLeastCutBytes = tuning::kMostHeldBytes / 4;
 
-// Room for an acknowledgement with all its options, or a sample of speech.
-constexpr std::uint32_t kLongestShortPacket = 256;
-
 // Only TCP's queue is long enough to be worth passing.
 [[nodiscard]] FlowOrder::Name name_flow(const Queue& queue, const Packet& packet) {
   const auto carries_tcp = [](const Gate* gate) { return gate->tcp.is_mostly_tcp(); };

@@ -55,6 +55,7 @@ Ticket HeldLines::add(const PacketHeader& header, const Charge& charge, const Cu
   const Ticket ticket = take_slot(packets_, free_tickets_);
   packets_[ticket] = {header, line};
   count(line->customers, 1);
+  bytes_ += header.length;
   return ticket;
 }
 
@@ -80,6 +81,7 @@ void HeldLines::abandon(Line& line) {
 
 void HeldLines::remove(Ticket ticket) {
   free_tickets_.push_back(ticket);
+  bytes_ -= packets_[ticket].header.length;
   count(packets_[ticket].line->customers, -1);
   close_if_empty(*packets_[ticket].line);
 }

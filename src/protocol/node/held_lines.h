@@ -7,6 +7,7 @@
 
 #include "packet/header.h"
 #include "packet/verdict.h"
+#include "policy/side_traffic.h"
 
 namespace tidegate {
 
@@ -29,9 +30,11 @@ class HeldLines {
     Ticket last_waiting = kNone;
     Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
     Instant overtaken_at = kLongAgo;   // When a packet last went past it, as the server was open.
-    std::uint16_t next = 0;            // With the same hash.
-    bool listed = false;               // In with_waiters().
+    SideTraffic side_traffic;
+    std::uint16_t next = 0;  // With the same hash.
+    bool listed = false;     // In with_waiters().
     bool abandoned = false;
+    bool lacks_room = false;  // Its first packet found none at a lane with a queue, in the last release.
   };
 
   struct Packet {
@@ -40,6 +43,7 @@ class HeldLines {
     Ticket next_waiting = kNone;
     std::uint32_t place = 0;  // In the batch that brought it.
     Instant came_at;
+    bool is_spared = false;  // As SideTraffic.
 
     [[nodiscard]] bool is_overtaken() const { return came_at <= line->overtaken_at; }
   };
@@ -47,6 +51,7 @@ class HeldLines {
   HeldLines();
 
   [[nodiscard]] std::size_t size() const { return packets_.size() - free_tickets_.size(); }
+  [[nodiscard]] std::size_t bytes() const { return bytes_; }
   [[nodiscard]] Packet& operator[](Ticket ticket) { return packets_[ticket]; }
 
   // Quick, and sometimes true of a line that does not exist.
@@ -98,6 +103,7 @@ class HeldLines {
   std::size_t turn_begin_ = 0;  // Both are places in that.
   std::size_t turn_end_ = 0;
   std::size_t abandoned_ = 0;
+  std::size_t bytes_ = 0;
 };
 
 }  // namespace tidegate

@@ -10,25 +10,12 @@ constexpr std::size_t kRun = 64;  // Packets whose waits for memory overlap.
 
 constexpr std::size_t kMostShadowPackets = kMaxHeldPackets / 2;
 
-// A release with little room still looks at so many lines, and passes so many waiters on to the control
-// thread.
-constexpr std::size_t kFewestWaitersServed = 256;
-
 // A worker that holds so many is not being asked for its waiters as fast as they come.
 constexpr std::size_t kCrowdedTickets = kMaxHeldPackets / 4 * 3;
 
 [[nodiscard]] CapId source_cap(const Charge& charge) { return cap_id(charge.source, Direction::kEgress); }
 [[nodiscard]] CapId destination_cap(const Charge& charge) {
   return cap_id(charge.destination, Direction::kIngress);
-}
-
-// The promised hold ends a little later, which leaves time for the way out. Only a cap with huge trains
-// passes a packet that it has held for longer than usual.
-[[nodiscard]] Instant must_leave_by(const HeldLines::Packet& packet, Instant decided_at) {
-  if (packet.is_overtaken()) return kLongAgo;
-  const Instant came_at = packet.came_at;
-  const bool is_huge = decided_at > came_at + tuning::kLongestHold + tuning::kTimerSlack;
-  return came_at + (is_huge ? tuning::kLongestHugeHold : tuning::kLongestHold) + tuning::kTimerSlack * 3 / 2;
 }
 
 // With one end, the packet's other end must be in no group.
@@ -237,7 +224,7 @@ bool Worker::take_favour(const PacketHeader& header) {
 }
 
 // A packet that no cap is enforced on is never held, as a held packet can be lost.
-inline LanePolicer::Ruling Worker::rule(Instant now, const PacketHeader& header, const Charge& charge) {
+LanePolicer::Ruling Worker::rule(Instant now, const PacketHeader& header, const Charge& charge) {
   const LanePolicer::Ruling ruling = policer_.police(now, header, charge);
   used_credit_ |= passes(ruling.verdict) && policer_.may_draw();
   if (ruling.verdict != Verdict::kHold || !policer_.is_current() || policer_.is_enforced(charge))
@@ -273,15 +260,16 @@ bool Worker::is_behind_line(Instant now, const Charge& charge) {
 // A packet whose lanes are open waits here for its line, or a dense flow would never get back to them.
 Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& charge, Overflows overflowed) {
   const HeldLines::Line* const line = header.goes_first ? nullptr : held_.find(charge);
-  const bool waits = line != nullptr && (line->first_waiting != HeldLines::kNone || !must_defer(now, *line));
+  const bool waits = line == nullptr ? policer_.queue_at(overflowed) != LaneQueue::kNone
+                                     : line->first_waiting != HeldLines::kNone || !must_defer(now, *line);
   const HeldLines::Customers customers{customer_of(charge.source), customer_of(charge.destination)};
   const std::size_t own = held_.size_of(customers);
   const bool is_flooding =
       own >= HoldQuota::of_tickets(held_.size()) ||
       ((line == nullptr || must_defer(now, *line)) &&
        !quota_.has_place(now, own, held_.size(), kMaxHeldPackets - requests_.write_available()));
-  // A full lane keeps no queue, and is busy with the one that it has inherited.
-  if (is_flooding || (waits && policer_.meets_full_lane(charge))) {
+  // A full lane that keeps no queue is busy with the one that it has inherited.
+  if (is_flooding || (waits && policer_.meets_lane(charge, LaneTerms::kFull | LaneTerms::kDrops))) {
     policer_.drop(now, header, charge);
     return {Verdict::kDrop};
   }
@@ -313,105 +301,6 @@ void Worker::defer(Instant now, Ticket ticket, Overflows overflowed) {
                   overflowed,
                   table_version_,
                   packet.came_at});
-}
-
-std::size_t Worker::release(Instant now, std::span<Decision> released) {
-  if (held_.size() == 0) return 0;
-  begin(now);
-  std::size_t count = 0;
-  for (Reply reply; count < released.size() && replies_.pop(reply);)
-    released[count++] = take_reply(now, reply, /*is_prompt=*/false);
-  steps_left_ = std::max(kFewestWaitersServed, released.size() - count);
-  for (HeldLines::Line* const line : held_.begin_turn(steps_left_)) {
-    if (steps_left_ == 0) break;
-    count += serve_waiters(now, *line, released.subspan(count));
-  }
-  held_.end_turn();
-  if (talkers_) talkers_->release(released.first(count));
-  return count;
-}
-
-// Order is kept only within a line, so a packet whose address has changed group or ceiling must not leave.
-// Only a look-up can tell: later packets go by a changed table before its version says so.
-bool Worker::drop_if_regrouped(const PacketHeader& header, const Charge& charge) {
-  const Charge present = charge_of(header);
-  if (present.source == charge.source && present.destination == charge.destination) return false;
-  outcomes_.lose(charge, PacketOutcomes::kUnsent);
-  return true;
-}
-
-bool Worker::drop_if_overdue(Instant now, Instant leave_by, const Charge& charge) {
-  if (now >= leave_by) outcomes_.lose(charge, PacketOutcomes::kUnsent);
-  return now >= leave_by;
-}
-
-Decision Worker::take_reply(Instant now, const Reply& reply, bool is_prompt) {
-  ++replies_taken_;
-  const HeldLines::Packet packet = held_[reply.decision.ticket];
-  const Charge charge{packet.line->source, packet.line->destination, packet.header.length};
-  const Instant leave_by = must_leave_by(packet, reply.decided_at);
-  --packet.line->deferred;
-  held_.remove(reply.decision.ticket);
-  if (reply.is_unjudged) outcomes_.lose(charge, PacketOutcomes::kUnsent);
-  if (!passes(reply.decision.verdict)) return reply.decision;
-  if (drop_if_overdue(now, leave_by, charge)) return {Verdict::kDrop, reply.decision.ticket};
-  if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
-  outcomes_.pass(packet.header, charge);
-  holds_end_ = std::min(holds_end_, leave_by);
-  if (deadline_ == kNever) revocations_ = reply.revocations;
-  deadline_ = std::min(deadline_, reply.deadline);
-  return reply.decision;
-}
-
-// For replies that all answer packets of the admission that wrote `decisions`.
-void Worker::take_prompt_replies(std::span<Decision> decisions) {
-  replies_.consume_all([&](const Reply& reply) {
-    decisions[held_[reply.decision.ticket].place] = {
-        take_reply(reply.decided_at, reply, /*is_prompt=*/true).verdict};
-    if (talkers_) talkers_->release({&reply.decision, 1});
-  });
-}
-
-std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released) {
-  std::size_t count = 0;
-  for (; line.first_waiting != HeldLines::kNone && count < released.size() && steps_left_ > 0;
-       --steps_left_) {
-    if (line.deferred > 0 && !must_defer(now, line)) break;
-    const Ticket ticket = line.first_waiting;
-    const PacketHeader& header = held_[ticket].header;
-    held_.stop_waiting(line);
-    const Charge charge{line.source, line.destination, header.length};
-    if (line.deferred == 0) policer_.stop_waiting(charge);
-    LanePolicer::Ruling ruling{Verdict::kDrop};
-    const std::uint32_t version = table_version();
-    const Instant leave_by = must_leave_by(held_[ticket], kLongAgo);
-    if (line.abandoned) {
-      policer_.drop(now, header, charge);
-    } else if (now < bulletin_.serves_until.get() && !drop_if_overdue(now, leave_by, charge) &&
-               !drop_if_regrouped(header, charge)) {
-      ruling = line.deferred > 0 ? LanePolicer::Ruling{Verdict::kHold} : rule(now, header, charge);
-    }
-    if (ruling.verdict == Verdict::kHold) {
-      defer(now, ticket, ruling.overflowed);
-      continue;
-    }
-    if (passes(ruling.verdict) && table_version() != version && drop_if_regrouped(header, charge))
-      ruling.verdict = Verdict::kDrop;
-    if (passes(ruling.verdict)) {
-      outcomes_.pass(header, charge);
-      holds_end_ = std::min(holds_end_, leave_by);
-    }
-    held_.remove(ticket);
-    released[count++] = {ruling.verdict, ticket};
-  }
-  return count;
-}
-
-bool Worker::has_releases() const {
-  return replies_.read_available() > 0 ||
-         std::ranges::any_of(held_.with_waiters(), [&](const HeldLines::Line* line) {
-           return line->deferred == 0 || must_defer(kNever, *line);
-         });
 }
 
 Instant Worker::send_deadline(Heed heed) const {

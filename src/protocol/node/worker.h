@@ -67,7 +67,7 @@ class Worker {
   // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.
   [[nodiscard]] std::size_t release(Instant now, std::span<Decision> released);
   [[nodiscard]] std::size_t held() const { return held_.size(); }
-  [[nodiscard]] bool has_releases() const;
+  [[nodiscard]] bool has_releases() const;  // Apart from packets that wait for room in a lane.
 
   // Returns whether the node has had every reminder that has come. It may wait for that, until the given
   // time.
@@ -194,6 +194,8 @@ class Worker {
   [[nodiscard]] bool drop_if_regrouped(const PacketHeader& header, const Charge& charge);
   void take_prompt_replies(std::span<Decision> decisions);
   [[nodiscard]] std::size_t serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released);
+  [[nodiscard]] bool may_wait_on(Instant now, HeldLines::Packet& packet);
+  [[nodiscard]] bool has_waiters() const { return !held_.with_waiters().empty(); }
   [[nodiscard]] Charge charge_of(const PacketHeader& header);
 
   const Lanes& lanes_;

@@ -187,7 +187,7 @@ void WorkerCoordinator::release_here(Instant now, std::vector<Decision>& release
   Worker& worker = *workers_.front();
   lanes_.poll(now);
   release(now);
-  for (bool again = worker.has_releases(); again; again = worker.has_releases()) {
+  for (bool again = worker.has_releases() || worker.has_waiters(); again; again = worker.has_releases()) {
     const std::size_t before = released.size();
     released.resize(before + std::min(worker.held(), 4 * kRun));
     released.resize(before + worker.release(now, std::span(released).subspan(before)));
@@ -247,7 +247,9 @@ void WorkerCoordinator::land(Instant now) {
 Instant WorkerCoordinator::next_deadline() const {
   if (!threaded_) {
     const Instant rested = usage_.kept_books().empty() ? kNever : rests_checked_ + kIdlePoll;
-    return workers_.front()->has_releases() ? kLongAgo : std::min(lanes_.next_deadline(), rested);
+    const Worker& worker = *workers_.front();
+    const Instant retry = worker.has_waiters() ? served_at_ + kBusyPoll : kNever;
+    return worker.has_releases() ? kLongAgo : std::min({lanes_.next_deadline(), rested, retry});
   }
   if (behind_) return served_at_;
   const bool busy = flying_ > 0 || last_packet_of_workers() + kIdleAfter > served_at_;

@@ -32,6 +32,7 @@ class WorkerCoordinator {
 
   [[nodiscard]] Worker& worker(std::size_t index) { return *workers_.at(index); }
   [[nodiscard]] Bulletin& bulletin() { return bulletin_; }
+  [[nodiscard]] Lanes& lanes() { return lanes_; }
 
   // Notes what has left. Call it before anything that may cut a share.
   void land(Instant now);

@@ -13,7 +13,7 @@ namespace {
 
 }  // namespace
 
-void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shaper) {
+void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shaper, Duration lane_wait) {
   if (!is_tcp && tcp_part_ == 0) return;
   // A lane's report stands for many packets, and must outweigh one that the control thread has seen itself.
   const double memory =
@@ -22,7 +22,8 @@ void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shape
   tcp_part_ += static_cast<float>(((is_tcp ? 1 : 0) - tcp_part_) * weight);
   if (tcp_part_ < 1e-6F) tcp_part_ = 0;
   const double gap = to_seconds(std::min<Duration>(now - std::exchange(counted_at_, now), kWindow));
-  const double wait = to_seconds(std::min(shaper.wait(now, shaper.rate()), tuning::kTcpQueue));
+  const double wait =
+      to_seconds(std::min(std::max(shaper.wait(now, shaper.rate()), lane_wait), tuning::kTcpQueue));
   wait_ += static_cast<float>((wait - wait_) * gap / (gap + 2 * to_seconds(tuning::kTcpQueue)));
   if (shaper.rate() > 0) count_waste(gap, bytes, shaper.rate());
 }

@@ -13,8 +13,8 @@ namespace tidegate {
 // the gauge works out what that queue would waste, and gives back as much of the usual buffer as it takes.
 class TcpGauge {
  public:
-  // `bytes` have been offered to `shaper`.
-  void count(Instant now, double bytes, bool is_tcp, const Shaper& shaper);
+  // `bytes` have been offered to `shaper`, or to a lane at which packets wait for `lane_wait`.
+  void count(Instant now, double bytes, bool is_tcp, const Shaper& shaper, Duration lane_wait = {});
 
   [[nodiscard]] bool is_mostly_tcp() const { return tcp_part_ > 0.5F; }
 
@@ -28,8 +28,8 @@ class TcpGauge {
  private:
   void count_waste(double gap, double bytes, double share);
 
-  float tcp_part_ = 0;  // Of the latest bytes.
-  float wait_ = 0;      // Seconds, on average.
+  float tcp_part_ = 0.5;  // Of the latest bytes. So the first packet decides, until more have come.
+  float wait_ = 0;        // Seconds, on average.
   // Seconds of the share. The first two are of a short queue, whatever the real one is.
   float backlog_ = 0;
   float overflow_ = 0;  // That no lull has had a use for yet.

@@ -249,7 +249,8 @@ inline constexpr double kLaneLoad = 0.93;
 inline constexpr Duration kLaneRest = 100ms;
 // From this many packets a second, a flow on a full cap needs no queue.
 inline constexpr double kDensePackets = 25'000;
-// The control thread easily carries fewer packets a second than this.
+// The control thread easily carries fewer packets a second than this. TCP on a slice that could carry more
+// full packets waits at its workers instead.
 inline constexpr double kCheapPackets = 100'000;
 // A flow with more packets a second keeps its lane whatever happens.
 inline constexpr double kFloodPackets = 2'000'000;
