@@ -112,6 +112,13 @@ TEST_F(FastTcp, PacedSenderThatFillsItsSliceAsksForMoreOfACapWithRoom) {
   EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
 }
 
+TEST_F(FastTcp, PingThatTheLaneHasRoomForPassesTheQueue) {
+  run(100ms, {tcp(kOffloaded), tcp(kOffloaded / 2)});
+  ASSERT_GT(worker.held(), 0);
+  EXPECT_EQ(server.offer(packet_to(1, 84)), Verdict::kForward);
+  EXPECT_EQ(server.offer(tcp(84)), Verdict::kHold);
+}
+
 TEST_F(FastTcp, CallBesideItLosesNothing) {
   server.make_full({.chance = 0.5, .full = true});
   const std::vector twice(2, tcp(kOffloaded));

@@ -64,10 +64,12 @@ void HeldLines::wait(Ticket ticket) {
   (line.first_waiting == kNone ? line.first_waiting : packets_[line.last_waiting].next_waiting) = ticket;
   line.last_waiting = ticket;
   ++line.waiting;
+  line.waiting_tcp += packets_[ticket].header.is_tcp() ? 1 : 0;
   if (!std::exchange(line.listed, true)) with_waiters_.push_back(&line);
 }
 
 void HeldLines::stop_waiting(Line& line) {
+  line.waiting_tcp -= packets_[line.first_waiting].header.is_tcp() ? 1 : 0;
   line.first_waiting = packets_[line.first_waiting].next_waiting;
   --line.waiting;
   if (line.abandoned) --abandoned_;

@@ -26,6 +26,7 @@ class HeldLines {
     Customers customers{};
     std::uint32_t deferred = 0;  // How many the control thread has.
     std::uint32_t waiting = 0;
+    std::uint32_t waiting_tcp = 0;
     Ticket first_waiting = kNone;
     Ticket last_waiting = kNone;
     Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
@@ -35,6 +36,8 @@ class HeldLines {
     bool listed = false;     // In with_waiters().
     bool abandoned = false;
     bool lacks_room = false;  // Its first packet found none at a lane with a queue, in the last release.
+
+    [[nodiscard]] bool has_only_tcp() const { return deferred == 0 && waiting > 0 && waiting_tcp == waiting; }
   };
 
   struct Packet {

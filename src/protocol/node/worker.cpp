@@ -202,7 +202,7 @@ inline Decision Worker::police_one(Instant now, const PacketHeader& header, cons
     first.goes_first = true;
     return hold(now, first, charge, {});  // A lane knows no ranks.
   }
-  if (held_.size() > 0 && is_behind_line(now, charge)) return hold(now, header, charge, {});
+  if (held_.size() > 0 && is_behind_line(now, header, charge)) return hold(now, header, charge, {});
   const LanePolicer::Ruling ruling = rule(now, header, charge);
   if (ruling.verdict == Verdict::kHold) return hold(now, header, charge, ruling.overflowed);
   return {ruling.verdict};
@@ -247,10 +247,10 @@ inline std::optional<Verdict> Worker::decide_unknown(const Charge& charge) {
 }
 
 // A line that only the releases' lack of room keeps from its lanes would grow for as long as its flow lasts.
-// It is given up, so that the flow loses those packets once.
-bool Worker::is_behind_line(Instant now, const Charge& charge) {
+// It is given up, so that the flow loses those packets once. Other traffic need not keep its order with TCP.
+bool Worker::is_behind_line(Instant now, const PacketHeader& header, const Charge& charge) {
   HeldLines::Line* const line = held_.find(charge);
-  if (line == nullptr) return false;
+  if (line == nullptr || (header.tcp_flow == kNotTcp && line->has_only_tcp())) return false;
   if (held_.size() - held_.abandoned() < kCrowdedTickets || line->deferred > 0 || must_defer(now, *line))
     return true;
   held_.abandon(*line);

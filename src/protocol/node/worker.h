@@ -184,7 +184,7 @@ class Worker {
   [[nodiscard]] LanePolicer::Ruling rule(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
   [[nodiscard]] bool take_favour(const PacketHeader& header);
-  [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
+  [[nodiscard]] bool is_behind_line(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);
