@@ -45,8 +45,8 @@ groups:
 
       - alert: TidegateDropsBelowCap
         expr: |
-          sum by (region) (rate(tidegate_server_dropped_bytes_total{cause!="over_cap"}[1m]))
-            / sum by (region) (rate(tidegate_server_offered_bytes_total[1m])) > 0.01
+          max by (region) (sum_over_time(tidegate_region_dropped_below_cap_bytes_per_second[1m])
+            / sum_over_time(tidegate_region_offered_bytes_per_second[1m])) > 0.01
         for: 1m
         labels:
           severity: critical

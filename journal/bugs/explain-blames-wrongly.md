@@ -39,9 +39,11 @@ A server that did not know the time held those beyond its limit on memory. `Thin
 
 Judging a burst by its own second's profile would need no wait. But one that reaches the second's end looks just like the start of a flood, and each flood would then have had a false event.
 
-## Open
+## What a server cannot know
 
-| what is wrong | why | test |
+| what was wrong | why | fix and test |
 | --- | --- | --- |
-| A server's own metrics call a burst `over_cap` | Its counts are the same whether or not another server carried the rest of a flood, and a counter cannot be taken back. Its slice does not tell either, as it is recorded only at the second's end. The leader could send its verdict, but nearly all drops of a flood over several servers would have to wait for that, and no verdict comes in an outage | `MetricsTest.KnownIssue*`, which shows both cases |
-| A group's offered bytes include its part of a full socket's loss, even if none of those packets was its own. The answer is marked as an estimate | The kernel gives only a count, which is the same whoever's packets they were. Leaving the estimate out would hide all of a group's own loss. A filter on the socket could count arrivals, but needs a privilege that a relay does not have | `ExplainTest.KnownIssue*` |
+| A server's own metrics called a burst `over_cap` | Its counts are the same whether or not another server carried the rest of a flood, and a counter cannot be taken back | The label is `over_share`, and claims no fault. Allocators export the judged totals, and the alert and the dashboard go by those. `MetricsTest.OnlyTheRegionsMetrics*` |
+| A group's offered bytes included its part of a full socket's loss, even if none of those packets was its own | The kernel gives only a count. A filter on the socket could count arrivals, but needs a privilege that a relay does not have | Offered bytes are only those that were read. The estimate stands alone as the cause `full_socket`, and no longer turns into `over_cap` where the cap had no room. `ExplainTest.AFullSocketThatLostOnly*` |
+
+Taking the estimate out of the drops too would leave no guess at all. But a group on a paused or overloaded server would then show next to no loss, and get no event.

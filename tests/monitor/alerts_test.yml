@@ -12,8 +12,10 @@ tests:
       - {series: 'tidegate_fleet_server_leased{instance="a0",server="s0"}', values: 0x60}
       - {series: 'tidegate_fleet_server_leased{instance="a1",server="s0"}', values: 1x60}
       - {series: 'tidegate_server_offered_bytes_total{instance="s0"}', values: 0+1000x60}
-      - {series: 'tidegate_server_dropped_bytes_total{instance="s0",cause="over_cap"}', values: 0+500x60}
-      - {series: 'tidegate_server_dropped_bytes_total{instance="s0",cause="slice_lag"}', values: 0+4x60}
+      - {series: 'tidegate_server_dropped_bytes_total{instance="s0",cause="over_share"}', values: 0+500x60}
+      - {series: 'tidegate_server_dropped_bytes_total{instance="s0",cause="burst"}', values: 0+40x60}
+      - {series: 'tidegate_region_offered_bytes_per_second{instance="a0"}', values: 200x60}
+      - {series: 'tidegate_region_dropped_below_cap_bytes_per_second{instance="a0"}', values: 0.8x60}
       - {series: 'tidegate_rollout_delay_seconds{instance="a0"}', values: 0.1x60}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[5m])', eval_time: 5m, exp_samples: []}
@@ -93,8 +95,8 @@ tests:
     input_series:
       - {series: 'tidegate_allocator_owner{instance="a0"}', values: 1x40}
       - {series: 'tidegate_fleet_server_leased{instance="a0",server="s7"}', values: 0x40}
-      - {series: 'tidegate_server_offered_bytes_total{instance="s7"}', values: 0+1000x40}
-      - {series: 'tidegate_server_dropped_bytes_total{instance="s7",cause="no_lease"}', values: 0+20x40}
+      - {series: 'tidegate_region_offered_bytes_per_second{instance="a0"}', values: 200x40}
+      - {series: 'tidegate_region_dropped_below_cap_bytes_per_second{instance="a0"}', values: 4x40}
       - {series: 'tidegate_rollouts_late_total{instance="a0"}', values: 0x5 1x35}
       - {series: 'tidegate_server_leases_lost_total{instance="s7"}', values: 0+1x40}
       - {series: 'tidegate_server_received_packets_total{instance="s7"}', values: 0+1000x40}

@@ -38,5 +38,24 @@ TEST(AnswersTest, AShadowGroupsRealDropsAreKeptApartFromThoseThatItWasSpared) {
       "cap.");
 }
 
+TEST(AnswersTest, AnOutageUnderAFloodIsToldAsTheProvidersFault) {
+  const telemetry::Line line{
+      .offered = 50'000, .forwarded = 2500, .dropped = {0, 0, 0, 47'500}, .cap = Rate{160'000}};
+  telemetry::Explanation explanation{.span = {1000, 1001}};
+  const telemetry::Traffic traffic = attribute(line, 0, false);
+  explanation.directions[0] = {.seconds = {{traffic, line.cap}},
+                               .total = traffic,
+                               .carriers = {{.sum = line, .seconds_without_lease = 1}}};
+  auto ingress = nlohmann::json::parse(explanation_json({.name = "acme"}, explanation))["ingress"];
+  EXPECT_EQ(ingress["cause_below_cap"], "no_lease");
+  EXPECT_EQ(ingress["episodes"][0]["cause"], "no_lease");
+  EXPECT_EQ(ingress["summary"],
+            "Dropped 47.5 kB (95% of the traffic), partly because s0 had no lease, and kept to a safe share. "
+            "For 30 kB "
+            "of it, the group was offered more than its cap. The cap had room for 17.5 kB of the drops, "
+            "which are the "
+            "provider's fault.");
+}
+
 }  // namespace
 }  // namespace tidegate::monitor

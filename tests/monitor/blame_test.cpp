@@ -53,6 +53,7 @@ TEST_F(Blame, APausedServersFullSocketIsTheProvidersLossAtTheRateThatWasSent) {
   EXPECT_GT(ingress["dropped_bytes_by_cause"]["full_socket"], 0) << ingress;
   EXPECT_EQ(ingress["dropped_bytes_by_cause"]["over_cap"], 0) << ingress;
   EXPECT_LT(ingress["offered"]["peak_bps"], 60'000'000) << ingress;
+  EXPECT_LT(ingress["dropped"]["peak_bps"], 60'000'000) << ingress;
 }
 
 // Of three servers, one passes a third of the ceiling. So it has room for 6.7 of the 16.7 Mbps that are

@@ -1,5 +1,6 @@
 #include "monitor/metrics.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -7,7 +8,6 @@
 
 #include "monitor/collected_traffic.h"
 #include "monitor/rollout_watch.h"
-#include "support/known_issue.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::monitor {
@@ -42,29 +42,26 @@ TEST(MetricsTest, WhatIsTooBigForTheNextHopIsDroppedBelowItsCap) {
 }
 
 // s0 counts the same whether or not s1 carries as much, so only the sum tells a burst from a flood.
-TEST(MetricsTest, KnownIssueAServerCallsABurstWhatExplainDoes) {
+TEST(MetricsTest, OnlyTheRegionsMetricsSayWhoseLossABurstIs) {
   const telemetry::Line line{.key = telemetry::key_of(1, Direction::kIngress),
-                             .offered = 600,
+                             .offered = 450,
                              .forwarded = 300,
-                             .dropped = {300},
+                             .dropped = {150},
                              .cap = Rate{8000}};
   for (const std::uint16_t carriers : {1, 2}) {
     telemetry::FakeRegion region(2, 3);
-    region.run(3500ms);
-    const telemetry::Second second = region.now();
     for (std::uint16_t index = 0; index < carriers; ++index) region.offer(server_id(index), line);
-    region.run(1s);
-    region.stop_traffic();
-    region.run(3s);
-    ASSERT_EQ(region.explain(0, 1, {second, second + 1}).directions[0].total.main_cause(),
-              carriers == 1 ? telemetry::Cause::kBurst : telemetry::Cause::kOverCap);
+    region.run(8s);
+    const telemetry::Busiest busiest = region.busiest(0);
+    EXPECT_THAT(render_metrics(AllocatorMetrics{.busiest = busiest}).body,
+                HasSubstr(fmt::format("tidegate_region_dropped_below_cap_bytes_per_second {}\n",
+                                      carriers == 1 ? 150 : 0)));
   }
   ServerMetrics metrics;
   metrics.bytes.add_second({&line, 1});
-  const auto& dropped = metrics.bytes.dropped[0];
-  ASSERT_EQ(std::reduce(dropped.begin(), dropped.end()), 300);
-  known_issue::fails("explain-blames-wrongly",
-                     [&] { EXPECT_EQ(dropped[static_cast<std::size_t>(DropCause::kBurst)], 300); });
+  const std::string text = render_metrics(metrics).body;
+  EXPECT_THAT(text, HasSubstr("{direction=\"ingress\",cause=\"over_share\"} 150\n"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("over_cap")));
 }
 
 TEST(MetricsTest, TheLongestWaitOutlastsAScrapeInterval) {

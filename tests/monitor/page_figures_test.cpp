@@ -40,6 +40,24 @@ TEST_F(PageUnderAPolicy, ShowsTheTrafficThatPasses) {
   EXPECT_THAT(get("/v1/usage/acme").dump(), HasSubstr(R"("server":"s0")"));
 }
 
+TEST_F(PageUnderAPolicy, ATotalIsALowerBoundWhileACutOffServerMayForward) {
+  run({"outage-policy", "even-shares"});
+  const std::array flows = {flow(0, 2), flow(2, 2)};
+  sign_in();
+  fault({"partition", "s2"});
+  ASSERT_TRUE(holds("document.querySelector('[title^=\"s2: silent\"]') != null"));
+  EXPECT_TRUE(reads("#forwarded", R"(^≥ [\d.]+ [kM]bps)"));
+  EXPECT_TRUE(reads("#forwarded-note", "≥ .* offered"));
+}
+
+TEST_F(PageFigures, AFarServerIsNamedAsAProblemAndInItsGroupsDrops) {
+  fault({"degrade", "s2", "delay_ms=50"});
+  const std::array flows = {flow(0, 20), flow(2, 20)};
+  sign_in();
+  EXPECT_TRUE(reads("#problems", "over 50 ms from a0, .*: s2"));
+  EXPECT_TRUE(reads("#summary", "provider is at fault for the distance of s2 "));
+}
+
 TEST_F(PageFigures, NoTrafficIsUnknownIfARunningServerWasNotCounted) {
   sign_in();
   ASSERT_TRUE(reads("#forwarded", "^0 bps"));

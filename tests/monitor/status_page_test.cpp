@@ -82,6 +82,9 @@ TEST_F(StatusPage, WithoutAMajorityOnlyWhatTheCapHadRoomForIsBelowIt) {
   EXPECT_TRUE(
       holds("/^[67](\\.\\d+)? Mbps and (29|30)(\\.\\d)? Mbps over caps/.test("
             "['below', 'below-note'].map((id) => document.getElementById(id).textContent).join(' '))"));
+  EXPECT_TRUE(reads("#losing .bad ~ .quiet", R"(^1\d% provider: no lease; 7\d% cap of 10 Mbps)"));
+  EXPECT_TRUE(reads("#summary", "provider.s fault"));
+  EXPECT_TRUE(reads("#missing", "^$"));
 }
 
 TEST_F(StatusPage, MarksWhatADeadServerCarriedAsIncomplete) {

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "config/state/members.h"
-#include "support/known_issue.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -47,9 +46,10 @@ TEST(AttributeTest, ShadowModeJudgesByWhatEnforcingWouldHavePassed) {
   EXPECT_EQ(attribute(line, 0, false).dropped_by(Cause::kBurst), kCapBytes / 2);
 }
 
-TEST(AttributeTest, AFullSocketsBytesWereOfferedToo) {
-  const Traffic traffic = attribute(passing(kAcme, 1000), 300, false);
-  EXPECT_EQ(traffic.offered, 1300);
+TEST(AttributeTest, AFullSocketsEstimateIsNeitherOfferedNorOverTheCap) {
+  const Traffic traffic = attribute(passing(kAcme, kCapBytes - 100), 300, false);
+  EXPECT_EQ(traffic.offered, kCapBytes - 100);
+  EXPECT_EQ(traffic.all_dropped(), 100);
   EXPECT_EQ(traffic.main_cause(), Cause::kFullSocket);
 }
 
@@ -172,7 +172,7 @@ TEST(SocketDropsTest, AreSharedOutByTheBacklogThatIsReadAfterThem) {
 
 TEST(SocketDropsTest, ShowInAWindowThatEndsBeforeTheStallDoes) {
   const ExplainedDirection ingress = explain_a_stall({100, 101});
-  EXPECT_EQ(ingress.total.offered, 125'000);
+  EXPECT_EQ(ingress.total.all_dropped(), 125'000);
   EXPECT_EQ(ingress.total.dropped_by(Cause::kFullSocket), 125'000);
   EXPECT_EQ(ingress.carriers.at(0).socket_dropped_packets, 500);
 }
@@ -397,15 +397,15 @@ TEST_F(ExplainTest, SaysWhoseFullSocketMakesItsTotalsAnEstimate) {
   EXPECT_THAT(explanation.blanks, testing::ElementsAre(Blank{server_id(2), Blank::Kind::kEstimated, 3}));
 }
 
-TEST_F(ExplainTest, KnownIssueAFullSocketThatLostOnlyOthersPacketsAddsNoOfferedBytes) {
+TEST_F(ExplainTest, AFullSocketThatLostOnlyOthersPacketsAddsNoOfferedBytes) {
   region.stop_traffic();
   region.offer(server_id(2), dropping(100'000, DropCause::kOverCap, 0));
   region.set_condition(server_id(2), {.received_packets = 1000, .socket_dropped_packets = 27});
   const Explanation explanation = region.explain(0, 1, run(3));
   const Traffic& total = explanation.directions[0].total;
   ASSERT_THAT(explanation.blanks, testing::ElementsAre(Blank{server_id(2), Blank::Kind::kEstimated, 3}));
-  ASSERT_LE(total.offered, total.forwarded * 1027 / 1000);
-  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_EQ(total.offered, total.forwarded); });
+  EXPECT_EQ(total.offered, total.forwarded);
+  EXPECT_THAT(explanation.lacking, testing::Each(true));
 }
 
 TEST_F(ExplainTest, RealDropsInTheSecondOfASwitchToShadowModeLeaveTheCapNoRoom) {

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "telemetry/explain/backlog.h"
-#include "telemetry/explain/bursts.h"
+#include "telemetry/explain/blame.h"
 #include "telemetry/explain/explanation.h"
 #include "telemetry/explain/server_log.h"
 
@@ -76,7 +76,7 @@ class Records {
 void expect_flat_and_below_the_cap(const ExplainedDirection& ingress) {
   ASSERT_FALSE(ingress.seconds.empty());
   for (const ExplainedSecond& second : ingress.seconds)
-    ASSERT_NEAR(second.traffic.offered, kSent, kSent / 100);
+    ASSERT_NEAR(second.traffic.offered + second.traffic.dropped_by(Cause::kFullSocket), kSent, kSent / 100);
   EXPECT_EQ(ingress.total.dropped_below_cap(), ingress.total.all_dropped());
 }
 
@@ -134,7 +134,7 @@ TEST(PausedServers, ShowWhatAShadowGroupForwardedThoughItsCapJudgedMore) {
   std::uint64_t lost = 0;
   for (const ExplainedSecond& second : ingress.seconds) {
     EXPECT_LE(second.traffic.forwarded, 1000);
-    EXPECT_LE(second.traffic.offered, kSent);
+    EXPECT_LE(second.traffic.offered + second.traffic.dropped_by(Cause::kFullSocket), kSent);
     lost += second.real_drops().all_dropped();
   }
   EXPECT_EQ(lost, 5 * kSent - 1000);

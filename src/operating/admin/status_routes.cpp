@@ -11,6 +11,7 @@
 #include "config/state/machine.h"
 #include "config/state/region_limits.h"
 #include "consensus/replica.h"
+#include "lease/timing.h"
 #include "node/allocator_node.h"
 #include "node/fleet_health.h"
 #include "node/upgrade.h"
@@ -217,14 +218,14 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });
-  name_those(servers, "cannot write to their disks, so usage and changes are at risk", [&](const Json& node) {
-    return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).disk_fails;
-  });
-  name_those(servers, "bills have gaps, as members use a device that these cannot follow; see their logs",
-             [&](const Json& node) {
-               return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{}))
-                   .unproved_exit;
-             });
+  const auto name_flagged = [&](bool FleetServer::* flag, std::string_view what) {
+    name_those(servers, what, [&](const Json& node) {
+      return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).*flag;
+    });
+  };
+  name_flagged(&FleetServer::is_far, fmt::format("over {} ms from {}, so customers may get too little there", lease::kQuickRoundTrip / 1ms, self));
+  name_flagged(&FleetServer::disk_fails, "cannot write to their disks, so usage and changes are at risk");
+  name_flagged(&FleetServer::unproved_exit, "bills have gaps, as members use a device that these cannot follow; see their logs");
   for (const OverrideMode mode : {OverrideMode::kEvenShares, OverrideMode::kForwardAll}) {
     name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
                [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });

@@ -110,7 +110,8 @@ std::string lease_in_words(const Json& server) {
   const Json& without = server.at("seconds_without_lease");
   const int held = server.value("seconds_on_even_share", 0);
   return text(server.at("lease")) + (without == 0 ? "" : fmt::format(" ({} s without)", without.dump())) +
-         (held == 0 ? "" : fmt::format(" ({} s on an even share)", held));
+         (held == 0 ? "" : fmt::format(" ({} s on an even share)", held)) +
+         (server.value("far", false) ? ", too far" : "");
 }
 
 std::string drops_in_words(const Json& server) {
@@ -163,7 +164,7 @@ void print_missing(const Json& missing) {
       {"not_recorded", "recorded nothing for part of the time"},
       {"removed", "left the roster"},
       {"averaged", "stalled or restarted, so some seconds are averages"},
-      {"estimated", "had a full socket, so the offered and dropped bytes include an estimate"},
+      {"estimated", "had a full socket, whose loss is an estimate, and not among the offered bytes"},
       {"changes_unknown",
        "knows of no record of the changes since, so the group and its settings may be today's"}};
   for (const auto& [reason, phrase] : phrases) {

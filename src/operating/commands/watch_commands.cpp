@@ -25,17 +25,24 @@ void add_rate_rows(const Json& group, TextTable& rows) {
     const Json& direction = group.at(name);
     if (direction.at("cap").is_null()) continue;
     const double offered = direction.at("offered_bps");
+    const double forwarded = direction.at("forwarded_bps");
     const double dropped = direction.at("dropped_bps");
     std::vector<std::string> notes;
     if (direction.at("at_cap") == true) notes.emplace_back("at cap");
-    if (!direction.at("cause").is_null() && (notes.empty() || direction.at("cause") != "over_cap"))
-      notes.push_back(text(direction.at("cause")));
+    const Json fault = direction.value("cause_below_cap", Json());
+    const Json& cause = direction.at("cause");
+    if (!cause.is_null() && cause != fault && (notes.empty() || cause != "over_cap"))
+      notes.push_back(text(cause));
+    if (!fault.is_null())
+      notes.push_back(
+          fmt::format("provider lost {}: {}", rate(direction.at("dropped_below_cap_bps")), text(fault)));
     if (group.at("shadow") == true)
       notes.push_back("shadow: would drop " + rate(direction.at("shadow_dropped_bps")));
-    rows.push_back({text(group.at("group")), name, cap_in_words(direction.at("cap")), rate(offered),
-                    rate(direction.at("forwarded_bps")), rate(dropped),
-                    dropped > 0 ? fmt::format("{:.1f}%", 100 * dropped / std::max(offered, dropped)) : "-",
-                    fmt::format("{}", fmt::join(notes, ", "))});
+    rows.push_back(
+        {text(group.at("group")), name, cap_in_words(direction.at("cap")), rate(offered), rate(forwarded),
+         rate(dropped),
+         dropped > 0 ? fmt::format("{:.1f}%", 100 * dropped / std::max(offered, forwarded + dropped)) : "-",
+         fmt::format("{}", fmt::join(notes, ", "))});
   }
 }
 

@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "lease/timing.h"
 #include "wire/levels.h"
 
 namespace tidegate {
 namespace {
+
+// A second's worth or more, so that a stall does not pass for distance.
+constexpr std::uint32_t kBeatsShowingDistance = 1s / lease::kHeartbeatGap;
 
 std::optional<Duration> age(Instant now, Instant then) {
   return then == kLongAgo ? std::nullopt : std::optional(now - then);
@@ -35,7 +39,8 @@ void describe_nodes(Instant now, const Region& region, const LeaseService& lease
                              .unproved_exit = fresh && record.unproved_exit,
                              .policy_in_use = fresh ? record.policy_in_use : OutagePolicy::kStop,
                              .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt,
-                             .is_reached = lease.reach().count_reaching(now, region.replicas, entry.id) > 0});
+                             .is_reached = lease.reach().count_reaching(now, region.replicas, entry.id) > 0,
+                             .is_far = fresh && record.distant_beats >= kBeatsShowingDistance});
   }
   for (const NodeId replica : lease.replicas()) {
     const PeerRecord peer =

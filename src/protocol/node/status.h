@@ -64,6 +64,7 @@ struct FleetServer {
   OutagePolicy policy_in_use = OutagePolicy::kStop;
   std::optional<Level> newest_level;  // That its program knows, if it has been heard lately.
   bool is_reached = false;            // By any replica, as far as each has lately said.
+  bool is_far = false;  // Its round trip to this replica has lately been longer than the floor allows.
 };
 
 // One of the threads that a replica may use for slices.

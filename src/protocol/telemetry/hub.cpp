@@ -10,6 +10,7 @@
 #include "telemetry/billing/recovery/run_announcer.h"
 #include "telemetry/events/unknown_traffic.h"
 #include "telemetry/explain/other_ends.h"
+#include "wire/features.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -109,6 +110,11 @@ void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
   }
 }
 
+void Hub::note_far_servers(Instant now, const std::vector<NodeId>& servers) {
+  if (clock_.is_set())
+    survive(complain_, [&] { strandings_.note_far_servers(clock_.second_at(now), servers); });
+}
+
 void Hub::store_held_events(const wire::EventLogImage& events) {
   if (level_ >= kSecondLevel) survive(complain_, [&] { held_events_.store(events); });
 }
@@ -148,7 +154,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
 
 wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   if (question.has_time()) return clock_.answer(now);
-  if (question.has_detail()) return strandings_.answer(question.detail());
+  if (question.has_detail()) return strandings_.answer(question.detail(), has(level_, kFarServersInDetail));
   if (question.has_holder()) return members_.answer(question.holder());
   wire::Answer answer = reconciler_.answer(question);
   if (!answer.has_inventory()) return answer;
@@ -261,11 +267,12 @@ void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanatio
   Inquiry inquiry = to_servers(question);
   inquiry.timeout = patience_for(question);
   for (const NodeId peer : peers_) inquiry.questions[peer] = question;
-  std::vector<NodeId> asked = servers_;
-  asked.insert(asked.end(), peers_.begin(), peers_.end());
+  const std::vector<NodeId> asked = servers_;
 
   ask_for_explain(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, Answers answers) {
-    if (!survive(complain_, [&] { answers[self_] = {at, strandings_.answer(question.detail())}; })) {
+    if (!survive(complain_, [&] {
+          answers[self_] = {at, strandings_.answer(question.detail(), /*with_far_servers=*/true)};
+        })) {
       return done(storage_failure());
     }
     Explanation explanation = telemetry::explain(span, asked, answers, book_.accounts());
@@ -377,17 +384,21 @@ std::string Hub::name_of(Serial serial) {
 // A second that cannot be judged yet gives way to the newest that can.
 void Hub::finish_busiest(Instant now, Second second, const Answers& answers,
                          const std::vector<Suspect>& suspects) {
-  const auto conclude = [=, this](Instant at, const CapSums& excused, bool is_early, std::size_t) {
+  const auto conclude = [=, this](Instant at, const CapSums& judged, bool is_early, std::size_t) {
     if (is_early && busiest_.second < second - kSecondsAround)
       return ask_for_busiest(at, second - kSecondsAround);
-    if (!is_early) busiest_ = rank_busiest(second, answers, excused, suspects);
+    if (!is_early) busiest_ = rank_busiest(second, answers, judged, suspects);
     for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
     for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
   };
-  const auto has_counted = [](const auto& entry) { return entry.second.answer.busiest().recorded(); };
-  if (std::ranges::count_if(answers, has_counted) < std::ssize(servers_))
-    return conclude(now, sums_of(answers), /*is_early=*/false, 0);
-  excuse_bursts(now, gatherer_, sweep_of(now, second), sums_of(answers), conclude);
+  SweepOrder order = sweep_of(now, second);
+  bool is_whole = true;
+  for (const NodeId server : servers_) {
+    if (answers.contains(server) && answers.at(server).answer.busiest().recorded()) continue;
+    is_whole = false;
+    order.silent.insert(server);
+  }
+  judge_sums(now, gatherer_, order, sums_of(answers), is_whole, conclude);
 }
 
 }  // namespace tidegate::telemetry

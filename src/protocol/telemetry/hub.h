@@ -92,6 +92,7 @@ class Hub {
 
   // Takes what the owner of the slices has just seen.
   void note_strandings(Instant now, std::span<const Stranding> strandings);
+  void note_far_servers(Instant now, const std::vector<NodeId>& servers);
 
   // See HeldEventStore. It stores no events before level 2.
   void store_held_events(const wire::EventLogImage& events);

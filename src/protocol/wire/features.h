@@ -22,4 +22,7 @@ inline constexpr Feature kBookRuns{kThirdLevel};
 // it.
 inline constexpr Feature kCheckedColdStarts{kThirdLevel};
 
+// An owner's answer for `explain` names the servers that were too far from it, as strandings with key 0.
+inline constexpr Feature kFarServersInDetail{kThirdLevel};
+
 }  // namespace tidegate

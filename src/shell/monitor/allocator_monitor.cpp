@@ -377,6 +377,7 @@ class AllocatorMonitor final : public Monitor {
         hub->note_in_step(seen.at, fresh_roster_steps(*seen.events, unix_ms));
       }
       hub->note_strandings(seen.at, seen.strandings);
+      hub->note_far_servers(seen.at, far_from_owner(seen.fleet));
       groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub, seen.events);
       if (seen.events) observer_.watch(seen, *hub);
     }

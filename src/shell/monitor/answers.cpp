@@ -113,7 +113,7 @@ template <typename Part>
 Json drops_json(const ExplainedDirection& direction, Part part) {
   Traffic total;
   for (const ExplainedSecond& second : direction.seconds) total.add(std::invoke(part, second));
-  Json json = {{"cause", cause_json(total)}};
+  Json json = {{"cause", cause_json(total)}, {"cause_below_cap", cause_json(total.below_cap())}};
   for (const telemetry::Cause cause : telemetry::kCauses)
     json["dropped_bytes_by_cause"][std::string(to_string(cause))] = total.dropped_by(cause);
   add_measure(json, "dropped", direction, &Traffic::all_dropped, part);
@@ -132,12 +132,13 @@ Json carrier_json(const telemetry::Carrier& carrier, telemetry::Span span) {
       {"lease", to_string(carrier.lease_state)},
       {"seconds_without_lease", carrier.seconds_without_lease},
       {"seconds_on_even_share", carrier.seconds_on_even_share},
+      {"far", carrier.is_far},
       {"slice", slice},
       {"slice_bps", slice_bps},
       {"pool_bps", has_pool ? telemetry::minus(carrier.last.passed() * 8, slice_bps) : 0},
       {"last_traffic_at", format_time(carrier.last_second)},
       {"last_offered_bps", (carrier.last.offered + carrier.last.refused_elsewhere) * 8},
-      {"offered_bps", mean(carrier.sum.offered + carrier.sum.refused_elsewhere + carrier.socket_bytes)},
+      {"offered_bps", mean(carrier.sum.offered + carrier.sum.refused_elsewhere)},
       {"peak_offered_bps", carrier.peak_offered * 8},
       {"forwarded_bps", mean(carrier.sum.forwarded)},
       {"dropped_bps", mean(carrier.sum.all_dropped() + carrier.sum.refused_elsewhere + carrier.socket_bytes)},
@@ -183,7 +184,10 @@ Json direction_json(const telemetry::Explanation& explanation, const ExplainedGr
   summary += summarise_delay(direction.total);
   if (group.limits_in(span.until).mode == Mode::kExempt)
     summary += " Traffic with an exempt group is neither capped nor counted.";
-  if (std::ranges::count(explanation.lacking, true) > 0)
+  const auto is_absent = [](const telemetry::Blank& blank) {
+    return blank.kind < telemetry::Blank::Kind::kAveraged;
+  };
+  if (std::ranges::any_of(explanation.blanks, is_absent))
     summary += " This leaves out servers whose data is missing.";
   Json json = {{"cap", caps.empty() ? cap_json(current_cap) : caps.back()},
                {"current_cap", cap_json(current_cap)},
@@ -363,7 +367,7 @@ std::string usage_list_json(const Serials& in_shadow, const telemetry::UsagePage
 std::string overview_json(const KnownFleet& fleet, std::size_t groups, const telemetry::Busiest& busiest) {
   Json json = fleet_json(fleet, busiest);
   const std::uint64_t over_cap =
-      busiest.total.all_dropped() + busiest.socket_bytes - busiest.dropped_below_cap;
+      telemetry::minus(busiest.total.all_dropped() + busiest.socket_bytes, busiest.dropped_below_cap);
   json.update({{"groups", groups},
                {"at", busiest.second == 0 ? Json() : Json(format_time(busiest.second))},
                {"servers_heard", busiest.servers.size()},
@@ -384,6 +388,7 @@ std::string overview_json(const KnownFleet& fleet, std::size_t groups, const tel
                                {"offered_bps", cap.traffic.offered * 8},
                                {"forwarded_bps", cap.traffic.forwarded * 8},
                                {"dropped_bps", cap.traffic.all_dropped() * 8},
+                               {"dropped_below_cap_bps", second.real_drops().dropped_below_cap() * 8},
                                {"shadow_dropped_bps", second.shadow_drops().all_dropped() * 8},
                                {"mean_delay_ms", mean_delay_ms(cap.traffic)},
                                {"cause", cause_json(cap.traffic)}});

@@ -58,6 +58,16 @@ bool is_in_step(const Look& seen) {
   return seen.serving && hears_leader && heard > seen.fleet.replicas.size() / 2;
 }
 
+std::vector<NodeId> far_from_owner(const FleetStatus& fleet) {
+  const auto self = std::ranges::find(fleet.replicas, fleet.self, &FleetReplica::id);
+  std::vector<NodeId> far;
+  if (self == fleet.replicas.end() || self->shards.none()) return far;
+  for (const FleetServer& server : fleet.servers) {
+    if (server.is_far) far.push_back(server.id);
+  }
+  return far;
+}
+
 std::set<NodeId> silent_nodes(const FleetStatus& fleet) {
   std::set<NodeId> silent;
   for (const FleetServer& server : fleet.servers) {

@@ -38,4 +38,7 @@ struct Look {
 
 [[nodiscard]] std::set<NodeId> silent_nodes(const FleetStatus& fleet);
 
+// The servers that are too far from this replica, if it owns any shard.
+[[nodiscard]] std::vector<NodeId> far_from_owner(const FleetStatus& fleet);
+
 }  // namespace tidegate::monitor

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <limits>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -90,10 +91,13 @@ void add_bytes(Exposition& out, const ByteTotals& bytes) {
       out.counter("server_shadow_dropped_bytes_total", "Bytes that shadow groups would have lost."),
       bytes.shadow_dropped);
   out.counter("server_dropped_bytes_total",
-              "Bytes of groups dropped. Every cause but over_cap is the provider's.");
+              "Bytes of groups dropped, by this server's reason. It cannot tell whose fault that is: see "
+              "tidegate_region_dropped_below_cap_bytes_per_second.");
   for (std::size_t direction = 0; direction < 2; ++direction) {
     for (std::size_t cause = 0; cause < kDropCauses; ++cause) {
-      const std::string name(to_string(telemetry::cause_of(static_cast<DropCause>(cause))));
+      // Only the sum over all servers shows whether the group was over its cap.
+      const telemetry::Cause label = telemetry::cause_of(static_cast<DropCause>(cause));
+      const std::string name(label == telemetry::Cause::kOverCap ? "over_share" : to_string(label));
       out.add(bytes.dropped[direction][cause], {direction_label(direction), {"cause", name}});
     }
     out.add(bytes.too_big[direction], {direction_label(direction), {"cause", "too_big"}});
@@ -179,6 +183,16 @@ void add_fleet(Exposition& out, const FleetStatus& fleet) {
   for (const FleetServer& server : fleet.servers) {
     if (server.state == ServerState::kActive) out.add(server.leased, {{"server", to_string(server.id)}});
   }
+}
+
+// Absent while no server has been counted.
+void add_region_traffic(Exposition& out, const telemetry::Busiest& busiest) {
+  if (std::ranges::none_of(std::views::values(busiest.servers), &telemetry::HeardServer::counted)) return;
+  out.gauge("region_offered_bytes_per_second",
+            "What groups were offered in a recent second, on the servers that answered.")
+      .add(busiest.total.offered + busiest.socket_bytes);
+  out.gauge("region_dropped_below_cap_bytes_per_second", "What they lost of that by the provider's fault.")
+      .add(busiest.dropped_below_cap);
 }
 
 void add_busiest(Exposition& out, const telemetry::Busiest& busiest) {
@@ -268,6 +282,7 @@ http::Response render_metrics(const AllocatorMetrics& metrics) {
       .add(to_seconds(metrics.rollout_delay));
   out.counter("rollouts_late_total", "Times that an active server took over 2 s to apply a change.")
       .add(metrics.late_rollouts);
+  add_region_traffic(out, metrics.busiest);
   add_busiest(out, metrics.busiest);
   return out.response();
 }

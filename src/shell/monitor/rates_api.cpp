@@ -44,7 +44,7 @@ absl::StatusOr<RatesRequest> parse_cursor(const std::string& text) {
 
 Json direction_json(const telemetry::CapRate& rate) {
   Json json = Json::object();
-  json.get_ref<Json::object_t&>().reserve(9);
+  json.get_ref<Json::object_t&>().reserve(10);
   json["cap"] = rate.cap == Rate{} ? Json() : cap_json(rate.cap);
   json["at_cap"] = rate.full;
   json["offered_bps"] = rate.offered * 8;
@@ -53,6 +53,7 @@ Json direction_json(const telemetry::CapRate& rate) {
   json["dropped_below_cap_bps"] = rate.dropped_below_cap * 8;
   json["shadow_dropped_bps"] = rate.shadow_dropped * 8;
   json["cause"] = rate.cause ? Json(to_string(*rate.cause)) : Json();
+  json["cause_below_cap"] = rate.cause_below_cap ? Json(to_string(*rate.cause_below_cap)) : Json();
   json["servers"] = rate.servers;
   return json;
 }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "client/words.h"
+#include "lease/timing.h"
 
 namespace tidegate::monitor {
 namespace {
@@ -126,14 +127,18 @@ std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
 // Sentences on some drops, of which there must be any. The first starts with `verb`.
 std::string describe_drops(std::string_view verb, const Traffic& drops,
                            const telemetry::ExplainedDirection& direction, const CeilingNames& ceilings) {
-  const Cause cause = drops.main_cause().value_or(Cause::kOverCap);
+  const Cause cause = drops.leading_cause().value_or(Cause::kOverCap);
+  const bool is_most = cause == drops.main_cause();
   const auto dropped = static_cast<double>(drops.all_dropped());
-  std::string text = fmt::format("{} {} ({:.3g}% of the traffic), {}because {}.", verb, format_bytes(dropped),
-                                 100 * dropped / static_cast<double>(drops.offered),
-                                 drops.dropped_by(cause) == drops.all_dropped() ? "" : "mostly ",
-                                 reason(cause, direction, ceilings));
-  for (const Cause lesser : {Cause::kBlocked, Cause::kOverCeiling, Cause::kOtherCap}) {
+  std::string_view extent = is_most ? "mostly " : "partly ";
+  if (drops.dropped_by(cause) == drops.all_dropped()) extent = "";
+  std::string text =
+      fmt::format("{} {} ({:.3g}% of the traffic), {}because {}.", verb, format_bytes(dropped),
+                  100 * dropped / static_cast<double>(drops.offered + drops.dropped_by(Cause::kFullSocket)),
+                  extent, reason(cause, direction, ceilings));
+  for (const Cause lesser : {Cause::kOverCap, Cause::kBlocked, Cause::kOverCeiling, Cause::kOtherCap}) {
     if (lesser == cause || drops.dropped_by(lesser) == 0) continue;
+    if (lesser == Cause::kOverCap && lesser != drops.main_cause()) continue;
     text += fmt::format(" For {} of it, {}.", format_bytes(static_cast<double>(drops.dropped_by(lesser))),
                         reason(lesser, direction, ceilings));
   }
@@ -145,9 +150,20 @@ std::string describe_room(const Traffic& drops, const telemetry::ExplainedDirect
                           const CeilingNames& ceilings) {
   const std::optional<Cause> cause = drops.below_cap().main_cause();
   if (!cause) return "";
-  return fmt::format(" The cap had room for {} of that{}.",
+  return fmt::format(" The cap had room for {} of the drops, which are the provider's fault{}.",
                      format_bytes(static_cast<double>(drops.dropped_below_cap())),
-                     cause == drops.main_cause() ? "" : ": " + reason(*cause, direction, ceilings));
+                     cause == drops.leading_cause() ? "" : ": " + reason(*cause, direction, ceilings));
+}
+
+bool drops_from_afar(const Carrier& carrier) { return carrier.is_far && carrier.sum.all_dropped() > 0; }
+
+// A far server's tokens come too late, so it loses to nearer ones even where the cap has no room.
+std::string describe_distance(const telemetry::ExplainedDirection& direction) {
+  const std::string far = name_carriers(direction, drops_from_afar);
+  return fmt::format(
+      "The provider is at fault for the distance of {} from the allocators: with a round trip of over {} ms, "
+      "a server may get too little of a cap.",
+      far, lease::kQuickRoundTrip / 1ms);
 }
 
 // Either of the real drops, or of those that shadow mode spared.
@@ -156,7 +172,7 @@ std::vector<Episode> all_episodes(const telemetry::ExplainedDirection& direction
   std::vector<Episode> episodes;
   for (telemetry::Second second = from; const ExplainedSecond& explained : direction.seconds) {
     const Traffic drops = shadow ? explained.shadow_drops() : explained.real_drops();
-    if (const std::optional<Cause> cause = drops.main_cause()) {
+    if (const std::optional<Cause> cause = drops.leading_cause()) {
       if (episodes.empty() || episodes.back().span.until != second || episodes.back().cause != *cause) {
         episodes.push_back({.span = {second, second}, .cause = *cause, .shadow = shadow});
       }
@@ -187,14 +203,15 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
   const Traffic real = direction.total.without_drops_of(spared);
 
   std::vector<std::string> parts;
+  if (std::ranges::any_of(direction.carriers, drops_from_afar)) parts.push_back(describe_distance(direction));
   if (real.all_dropped() > 0) {
     // A cap that is not enforced has room for everything, which is not worth saying.
     parts.push_back(describe_drops("Dropped", real, direction, ceilings) +
                     (shadow ? "" : describe_room(real, direction, ceilings)));
   }
   if (spared.all_dropped() > 0) {
-    const char* const verb = parts.empty() ? "Enforcing the cap would have dropped"
-                                           : "Enforcing the cap would have dropped another";
+    const char* const verb = real.all_dropped() == 0 ? "Enforcing the cap would have dropped"
+                                                     : "Enforcing the cap would have dropped another";
     parts.push_back(describe_drops(verb, spared, direction, ceilings) +
                     describe_room(spared, direction, ceilings));
   }

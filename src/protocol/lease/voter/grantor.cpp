@@ -282,6 +282,7 @@ void Grantor::note(Instant now, Instant echoed, ServerRecord& record, const wire
   record.heard = now;
   record.stamp = heartbeat.stamp();
   if (!heartbeat.distant()) record.near = echoed;
+  record.distant_beats = heartbeat.distant() ? record.distant_beats + 1 : 0;
   record.echoed = echoed;
   record.grade = std::min(kJudgedBeats, heartbeat.grade());
   record.close = heartbeat.close();

@@ -48,6 +48,7 @@ struct ServerRecord {
   std::uint64_t recorded_version = 0;
   std::uint32_t grade = 0;  // Of its path to this replica.
   bool close = false;
+  std::uint32_t distant_beats = 0;  // Heartbeats in a row that told of a slow answer.
   LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
   bool disk_fails = false;

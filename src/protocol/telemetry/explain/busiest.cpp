@@ -88,7 +88,7 @@ double bytes_below_cap(const CapSum& sum) {
   return static_cast<double>(attribute(line, sum.socket_bytes, false).dropped_below_cap());
 }
 
-// The suspects stand for all caps like them. Any other cap's bursts count for itself alone.
+// The suspects stand for all caps like them. Any other cap counts for itself alone.
 double estimate_below_cap(CapSums labelled, const CapSums& excused, const std::vector<Suspect>& suspects) {
   const auto suspected = [&](Key key) {
     return suspect_bytes(labelled[key].line.enforced(), labelled[key].socket_bytes);

@@ -57,7 +57,7 @@ struct Suspect {
                                               const std::vector<Suspect>& suspects);
 [[nodiscard]] CapSums sums_of(const Answers& answers);  // Key 0 is the sum of all.
 
-// `excused` are the second round's sums, with their bursts relabelled.
+// `excused` are the second round's sums, as judge_sums() left them.
 [[nodiscard]] Busiest rank_busiest(Second second, const Answers& second_round, const CapSums& excused,
                                    const std::vector<Suspect>& suspects);
 

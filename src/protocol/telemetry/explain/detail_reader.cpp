@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "telemetry/explain/bursts.h"
+#include "telemetry/explain/blame.h"
 #include "telemetry/explain/ceilings.h"
 
 namespace tidegate::telemetry {

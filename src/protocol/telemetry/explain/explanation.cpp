@@ -5,15 +5,13 @@
 #include <span>
 
 #include "telemetry/explain/backlog.h"
-#include "telemetry/explain/bursts.h"
+#include "telemetry/explain/blame.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/explain/server_log.h"
+#include "telemetry/explain/stranding_log.h"
 
 namespace tidegate::telemetry {
 namespace {
-
-// Servers end their seconds a few milliseconds apart, and more when they are busy.
-constexpr double kSamplingError = 0.03;
 
 constexpr std::size_t kOtherGroupsShown = 10;
 
@@ -21,8 +19,7 @@ constexpr std::size_t kOtherGroupsShown = 10;
 struct Evidence : CapSecond {
   std::vector<std::uint16_t> stranded_on;
   std::map<Serial, std::uint64_t> stalled_at_ceilings;  // Drops of a backlog that were blamed on each.
-  bool has_all_servers = true;
-  std::map<Serial, std::uint64_t> refusals;  // By the other group.
+  std::map<Serial, std::uint64_t> refusals;             // By the other group.
 };
 using Timeline = std::vector<Evidence>;
 
@@ -137,7 +134,7 @@ void add_server(const wire::Answer::Detail& detail, const ServerHistory& history
     if (line.other_group != 0) evidence.refusals[line.other_group] += line.refused_elsewhere;
     carrier.sum.add(line);
     carrier.shadow_dropped += line.all_dropped() - line.enforced().all_dropped();
-    carrier.peak_offered = std::max(carrier.peak_offered, second.arrived());
+    carrier.peak_offered = std::max(carrier.peak_offered, minus(second.arrived(), second.socket_bytes));
     carrier.socket_bytes += second.socket_bytes;
     const LeaseState state = lease_state_in(*spell_at(detail, at));
     carrier.seconds_without_lease += is_leased(state) ? 0 : 1;
@@ -171,49 +168,35 @@ std::vector<Carrier> add_servers(const Answers& answers, Direction direction, Sp
 
 void add_strandings(const wire::Answer::Detail& detail, Direction direction, Span span, Timeline& timeline) {
   for (const wire::Stranding& stranding : detail.strandings()) {
-    if (direction_in(stranding.key()) != direction || !span.contains(stranding.second())) continue;
+    if (stranding.key() == kFarServerKey || direction_in(stranding.key()) != direction ||
+        !span.contains(stranding.second()))
+      continue;
     timeline[stranding.second() - span.from].stranded_on.push_back(stranding.server());
   }
 }
 
-// A server that knows a group to be over its cap blames every drop on that, even while the slices leave part
-// of the cap unused. That shows only in the middle of three such seconds, since one that the traffic starts
-// or ends in is rightly not full. Without every server's lines, only the slices that were seen can be judged.
-std::uint64_t unused_under_overload(const Timeline& timeline, std::size_t index, bool complete) {
-  if (index == 0 || index + 1 == timeline.size()) return 0;
-  const Line& sum = timeline[index].sum;
-  for (const Evidence& each : std::span(timeline).subspan(index - 1, 3)) {
-    if (each.sum.cap != sum.cap || minus(each.sum.offered, each.sum.over_ceiling) <= cap_bytes(sum)) return 0;
-  }
-  const double seen = complete ? 1 : std::min(1.0, sum.slice_ppm / 1e6);
-  const double unused = seen * cap_bytes(sum) - sum.passed();
-  return unused > kSamplingError * cap_bytes(sum) ? static_cast<std::uint64_t>(unused) : 0;
-}
-
-// Relabels what servers blamed on a cap or ceiling that no second reached, and returns each ceiling's part.
-// `around` reaches kSecondsAround further than `timeline` on either side.
-std::map<Serial, std::uint64_t> excuse_bursts(const Timeline& around, Timeline& timeline) {
-  std::map<Serial, std::uint64_t> excused;
+// Returns how many more bytes each ceiling is to blame for. `around` reaches kSecondsAround further than
+// `timeline` on either side.
+std::map<Serial, std::int64_t> judge_seconds(const Timeline& around, Timeline& timeline) {
+  std::map<Serial, std::int64_t> blamed;
   for (std::size_t index = 0; index < timeline.size(); ++index) {
-    Evidence& evidence = timeline[index];
+    if (!timeline[index].stranded_on.empty()) continue;  // That explains all the room that the cap had.
     Around<const CapSecond*> records{};
-    const auto seconds = std::span(around).subspan(index, records.size());
-    if (!evidence.stranded_on.empty() || !std::ranges::all_of(seconds, &Evidence::has_all_servers)) continue;
-    std::ranges::transform(seconds, records.begin(), [](const Evidence& each) { return &each; });
-    for (const auto& [ceiling, bytes] : excuse_burst(records, evidence.sum)) excused[ceiling] += bytes;
+    std::ranges::transform(std::span(around).subspan(index, records.size()), records.begin(),
+                           [](const Evidence& each) { return &each; });
+    for (const auto& [ceiling, bytes] : judge_second(records, timeline[index])) blamed[ceiling] += bytes;
   }
-  return excused;
+  return blamed;
 }
 
 // Corrects the drops of the group, and those of its ceilings among the `talkers`, by each ceiling's room.
-void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, std::uint64_t> excused,
+void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, std::int64_t> blamed,
                     std::vector<Talker>& talkers) {
-  std::map<Serial, std::uint64_t> blamed;
   for (Evidence& evidence : timeline) {
-    for (const auto& [ceiling, bytes] : evidence.stalled_at_ceilings) excused[ceiling] += bytes;
+    for (const auto& [ceiling, bytes] : evidence.stalled_at_ceilings) blamed[ceiling] -= bytes;
     for (const auto& [ceiling, pooled] : evidence.ceilings) {
       blamed[ceiling] += blame_ceiling(pooled.sum, evidence.sum);
-      if (!evidence.stranded_on.empty()) excused[ceiling] += excuse_ceiling(pooled.sum, evidence.sum);
+      if (!evidence.stranded_on.empty()) blamed[ceiling] -= excuse_ceiling(pooled.sum, evidence.sum);
     }
   }
   const auto is_ceiling = [](const Talker& talker) { return talker.ceiling != 0; };
@@ -222,8 +205,9 @@ void judge_ceilings(Timeline& timeline, Direction direction, std::map<Serial, st
   }
   std::erase_if(talkers, is_ceiling);
   for (const auto& [ceiling, bytes] : blamed) {
-    if (const std::uint64_t dropped = minus(bytes, excused[ceiling]); dropped > 0)
-      talkers.push_back({.key = key_of(0, direction), .ceiling = ceiling, .dropped = dropped});
+    if (bytes > 0)
+      talkers.push_back(
+          {.key = key_of(0, direction), .ceiling = ceiling, .dropped = static_cast<std::uint64_t>(bytes)});
   }
 }
 
@@ -257,16 +241,9 @@ std::vector<NamedGroup> other_groups_in(const Timeline& timeline) {
   return groups;
 }
 
-void conclude(const Timeline& timeline, bool complete, ExplainedDirection& direction) {
-  for (std::size_t index = 0; index < timeline.size(); ++index) {
-    const Evidence& evidence = timeline[index];
-    Traffic traffic = attribute(evidence.sum, evidence.socket_bytes, !evidence.stranded_on.empty());
-    const std::uint64_t unused = unused_under_overload(timeline, index, complete);
-    const std::uint64_t lagged =
-        std::min(minus(unused, traffic.dropped_below_cap()), traffic.dropped_by(Cause::kOverCap));
-    traffic.dropped_by(Cause::kOverCap) -= lagged;
-    traffic.dropped_by(Cause::kSliceLag) += lagged;
-
+void conclude(const Timeline& timeline, ExplainedDirection& direction) {
+  for (const Evidence& evidence : timeline) {
+    const Traffic traffic = attribute(evidence.sum, evidence.socket_bytes, !evidence.stranded_on.empty());
     direction.seconds.push_back({traffic, evidence.sum.cap, evidence.sum.shadow, evidence.refusals});
     direction.total.add(traffic);
     if (traffic.dropped_by(Cause::kStrandedShare) > 0) {
@@ -296,7 +273,7 @@ struct Blanks {
     if (span.length() <= 0) return;
     if (list.empty() || list.back().node != node || list.back().kind != kind) list.push_back({node, kind});
     list.back().seconds += span.length();
-    if (node.role == Role::kServer && kind != Blank::Kind::kAveraged) lacking.push_back(span);
+    if (kind != Blank::Kind::kAveraged) lacking.push_back(span);
   }
 };
 
@@ -319,14 +296,11 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
                    const ServerAccounts& accounts, Blanks& blanks) {
   Second earliest = span.until;
   for (const NodeId node : asked) {
-    Span owed = span;
-    if (node.role == Role::kServer) {
-      owed.from = std::clamp(began(node, span, answers, accounts), span.from, span.until);
-      earliest = std::min(earliest, owed.from);
-    }
+    const Span owed{std::clamp(began(node, span, answers, accounts), span.from, span.until), span.until};
+    earliest = std::min(earliest, owed.from);
     if (const auto heard = answers.find(node); heard == answers.end()) {
       blanks.add(node, Blank::Kind::kNoAnswer, owed);
-    } else if (node.role == Role::kServer) {
+    } else {
       note_blanks(node, owed, heard->second.answer.detail(), blanks);
     }
   }
@@ -339,7 +313,7 @@ Second find_blanks(Span span, const std::vector<NodeId>& asked, const Answers& a
   return earliest;
 }
 
-// The bytes of a full socket may be counted as over the cap, where nothing else shows that they are a guess.
+// The offered bytes lack what a full socket lost, and the drops have only an estimate of it.
 void note_estimates(const Answers& answers, Explanation& explanation) {
   std::set<std::uint16_t> servers;
   for (const ExplainedDirection& direction : explanation.directions) {
@@ -348,12 +322,21 @@ void note_estimates(const Answers& answers, Explanation& explanation) {
     }
   }
   for (const std::uint16_t server : servers) {
-    const auto overflowed = [&](const wire::Spell& spell) {
-      return spell.socket_dropped_packets() > 0 && explanation.span.contains(spell.from());
-    };
-    const auto& spells = answers.at(server_id(server)).answer.detail().spells();
-    explanation.blanks.push_back(
-        {server_id(server), Blank::Kind::kEstimated, std::ranges::count_if(spells, overflowed)});
+    Blank& blank = explanation.blanks.emplace_back(Blank{server_id(server), Blank::Kind::kEstimated});
+    for (const wire::Spell& spell : answers.at(server_id(server)).answer.detail().spells()) {
+      if (spell.socket_dropped_packets() == 0 || !explanation.span.contains(spell.from())) continue;
+      ++blank.seconds;
+      explanation.lacking[spell.from() - explanation.span.from] = true;
+    }
+  }
+}
+
+void note_far_servers(const Answers& answers, std::vector<Carrier>& carriers) {
+  for (const auto& [node, heard] : answers) {
+    for (const wire::Stranding& stranding : heard.answer.detail().strandings()) {
+      if (stranding.key() != kFarServerKey) continue;
+      for (Carrier& carrier : carriers) carrier.is_far |= carrier.server == stranding.server();
+    }
   }
 }
 
@@ -414,8 +397,6 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
     std::fill_n(explanation.lacking.begin() + (lacking.from - explanation.span.from), lacking.length(), true);
   }
 
-  const bool complete = std::ranges::none_of(
-      explanation.blanks, [](const Blank& blank) { return blank.node.role == Role::kServer; });
   // The seconds after the span may be yet to come, and count for as much as is known of them.
   const Span wide = with_seconds_around(explanation.span);
   Blanks so_far;
@@ -431,8 +412,9 @@ Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& 
         around[second - wide.from].has_all_servers = false;
     }
     std::vector<Talker> talkers = talkers_in(answers, direction);
-    judge_ceilings(timeline, direction, excuse_bursts(around, timeline), talkers);
-    conclude(timeline, complete, explained);
+    judge_ceilings(timeline, direction, judge_seconds(around, timeline), talkers);
+    conclude(timeline, explained);
+    note_far_servers(answers, explained.carriers);
     explained.talkers = rank(std::move(talkers), explained.total.forwarded);
     explained.busiest_ceilings = busiest_ceilings_in(timeline);
     explained.other_groups = other_groups_in(timeline);

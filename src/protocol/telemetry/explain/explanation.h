@@ -39,6 +39,7 @@ struct Carrier {
   std::uint64_t socket_dropped_packets = 0;  // Of all groups, in the seconds with this one's traffic.
   std::uint64_t socket_bytes = 0;            // The estimate of this cap's part in them. Not in `sum`.
   std::uint64_t shadow_dropped = 0;          // Those of the drops in `sum` that shadow mode forwarded.
+  bool is_far = false;                       // From an owner of slices, at some time in the span.
 };
 
 struct ExplainedDirection {
@@ -52,7 +53,7 @@ struct ExplainedDirection {
       other_groups;  // Behind kOtherCap, the most often seen first. The Hub adds the names.
 };
 
-// A node whose part of the picture is absent or blurred.
+// A server whose part of the picture is absent or blurred.
 struct Blank {
   enum class Kind : std::uint8_t { kNoAnswer, kNotRecorded, kRemoved, kAveraged, kEstimated };
 
@@ -72,7 +73,8 @@ struct Explanation {
   std::vector<bool> lacking;  // For each second of the span, whether some server's traffic may be left out.
 };
 
-// Puts together the answers of the nodes that were `asked` for a group's detail.
+// Puts together the answers of the servers that were `asked` for a group's detail. Replicas' answers only add
+// reasons, so the figures are complete without them.
 [[nodiscard]] Explanation explain(Span span, const std::vector<NodeId>& asked, const Answers& answers,
                                   const ServerAccounts& accounts);
 

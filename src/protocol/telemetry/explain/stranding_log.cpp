@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::int64_t kMaxRows = 5'000'000;
 constexpr std::int64_t kMaxRowsPerAnswer = 100'000;
+constexpr Second kFarServerGap = 10;  // Between two rows for a server that stays far.
 
 }  // namespace
 
@@ -32,7 +33,17 @@ void StrandingLog::append(Second second, std::span<const Stranding> strandings) 
   transaction.commit();
 }
 
-wire::Answer StrandingLog::answer(const wire::Question::Detail& question) {
+void StrandingLog::note_far_servers(Second second, std::vector<NodeId> far) {
+  if (far == far_ && second < far_at_ + kFarServerGap) return;
+  far_ = std::move(far);
+  far_at_ = second;
+  std::vector<Stranding> rows;
+  rows.reserve(far_.size());
+  for (const NodeId server : far_) rows.push_back({kFarServerKey, server.index});
+  append(second, rows);
+}
+
+wire::Answer StrandingLog::answer(const wire::Question::Detail& question, bool with_far_servers) {
   const KeyRange keys = keys_of(question.serial(), question.serial());
   wire::Answer answer;
   Rows rows =
@@ -43,6 +54,15 @@ wire::Answer StrandingLog::answer(const wire::Question::Detail& question) {
     stranding.set_second(rows.integer(0));
     stranding.set_key(rows.integer(1));
     stranding.set_server(rows.integer(2));
+  }
+  if (!with_far_servers) return answer;
+  for (Rows far = database_.query(
+           "SELECT DISTINCT server FROM strandings WHERE key = ? AND second > ? - ? AND second < ?",
+           kFarServerKey, question.from(), kFarServerGap, question.until());
+       far.next();) {
+    wire::Stranding& stranding = *answer.mutable_detail()->add_strandings();
+    stranding.set_key(kFarServerKey);
+    stranding.set_server(far.integer(0));
   }
   return answer;
 }

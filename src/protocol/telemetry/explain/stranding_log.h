@@ -1,11 +1,15 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
 
 namespace tidegate::telemetry {
+
+// In place of a cap's key: the server is too far from this owner of slices.
+inline constexpr Key kFarServerKey = 0;
 
 // A cap went short because a silent server held part of it.
 struct Stranding {
@@ -19,10 +23,15 @@ class StrandingLog {
   explicit StrandingLog(Database& database);
 
   void append(Second second, std::span<const Stranding> strandings);
-  [[nodiscard]] wire::Answer answer(const wire::Question::Detail& question);
+
+  // Call it at least once a second, with all servers that are far.
+  void note_far_servers(Second second, std::vector<NodeId> far);
+  [[nodiscard]] wire::Answer answer(const wire::Question::Detail& question, bool with_far_servers);
 
  private:
   Database& database_;
+  std::vector<NodeId> far_;  // As last stored.
+  Second far_at_ = 0;
 };
 
 }  // namespace tidegate::telemetry

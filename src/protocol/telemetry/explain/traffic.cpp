@@ -48,6 +48,12 @@ std::optional<Cause> Traffic::main_cause() const {
   return kCauses[std::ranges::max_element(dropped) - dropped.begin()];
 }
 
+std::optional<Cause> Traffic::leading_cause() const {
+  return static_cast<double>(dropped_below_cap()) > kNotableLoss * static_cast<double>(offered)
+             ? below_cap().main_cause()
+             : main_cause();
+}
+
 void Traffic::add(const Traffic& other) {
   offered += other.offered;
   forwarded += other.forwarded;
@@ -73,7 +79,7 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
   }
 
   std::uint64_t room = minus(cap_bytes(sum), sum.passed());
-  Traffic traffic{.offered = sum.offered + sum.refused_elsewhere + socket_bytes,
+  Traffic traffic{.offered = sum.offered + sum.refused_elsewhere,
                   .forwarded = sum.forwarded,
                   .marked = sum.marked,
                   .waited_byte_millis = sum.waited_byte_millis,
@@ -86,6 +92,8 @@ Traffic attribute(const Line& sum, std::uint64_t socket_bytes, bool stranded) {
         std::min(escapes_cap ? labelled.all_dropped() : room, labelled.dropped_by(cause));
     room = minus(room, traffic.dropped_by(cause));
   }
+  // An estimate is never held against the customer.
+  labelled.dropped_by(Cause::kFullSocket) = traffic.dropped_by(Cause::kFullSocket);
   traffic.dropped_by(sum.cap == kBlocked ? Cause::kBlocked : Cause::kOverCap) =
       labelled.all_dropped() - traffic.all_dropped();
   traffic.dropped_by(Cause::kBlocked) += blocked;

@@ -48,7 +48,11 @@ inline constexpr std::array kCauses = {Cause::kOverCap,  Cause::kBlocked,  Cause
 
 [[nodiscard]] inline std::uint64_t cap_bytes(const Line& line) { return line.cap.bits_per_second / 8; }
 
-// In bytes. In shadow mode `dropped` is what enforcing would have dropped.
+// Drops below the cap are notable, and make an event, once they are over this part of what was offered.
+inline constexpr double kNotableLoss = 0.01;
+
+// In bytes. In shadow mode `dropped` is what enforcing would have dropped. All were counted, but for the
+// drops by kFullSocket, which are an estimate and not among the offered bytes.
 struct Traffic {
   std::uint64_t offered = 0;
   std::uint64_t forwarded = 0;
@@ -73,7 +77,9 @@ struct Traffic {
   [[nodiscard]] Traffic below_cap() const;  // With only those of the drops.
   [[nodiscard]] std::uint64_t dropped_below_cap() const { return below_cap().all_dropped(); }
   [[nodiscard]] Traffic without_drops_of(const Traffic& part) const;
-  [[nodiscard]] std::optional<Cause> main_cause() const;
+  [[nodiscard]] std::optional<Cause> main_cause() const;  // Of the most bytes.
+  // The provider's main cause if its loss is notable, as no flood excuses that. Otherwise the main cause.
+  [[nodiscard]] std::optional<Cause> leading_cause() const;
   void add(const Traffic& other);
 };
 

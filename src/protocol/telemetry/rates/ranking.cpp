@@ -21,7 +21,7 @@ double score(const CapRate& cap, RateOrder order) {
       return static_cast<double>(cap.dropped_below_cap);
     case RateOrder::kLoss:
       // A suspended customer loses everything, as is meant, and would hide those who need help.
-      return cap.cap == kBlocked ? 0 : ratio(cap.dropped, cap.offered);
+      return cap.cap == kBlocked ? 0 : ratio(cap.dropped, std::max(cap.offered, cap.forwarded + cap.dropped));
     case RateOrder::kFill:
       return cap.cap == kUnlimited || cap.cap == kBlocked ? 0
                                                           : ratio(cap.offered, cap.cap.bits_per_second / 8);

@@ -48,11 +48,18 @@ Line CapSum::with_ceilings_judged() const {
   return judged;
 }
 
-CapSecond CapSum::pooled() const {
+CapSecond CapSum::pooled(bool has_all_servers) const {
   CapSecond second{{line, profile}, socket_bytes};
+  second.has_all_servers = has_all_servers;
   for (const Line& ceiling : ceilings) second.ceilings[ceiling.ceiling].merge(ceiling);
   second.has_all_ceilings = second.ceilings.size() < kMostCeilingLines;
   return second;
+}
+
+void CapSum::take_labels(const CapSecond& judged) {
+  line = judged.sum;
+  ceilings.clear();
+  for (const auto& [ceiling, pooled] : judged.ceilings) ceilings.emplace_back(pooled.sum).ceiling = ceiling;
 }
 
 CapRate rate_of(Key key, const CapSum& sum, const Traffic& traffic) {

@@ -6,13 +6,10 @@
 #include <vector>
 
 #include "base/node_id.h"
-#include "telemetry/explain/bursts.h"
+#include "telemetry/explain/blame.h"
 #include "telemetry/explain/traffic.h"
 
 namespace tidegate::telemetry {
-
-// Drops below the cap make an event once they are over this part of what the cap was offered in a second.
-inline constexpr double kNotableLoss = 0.01;
 
 // The sum of all servers' records of one cap in one second.
 struct CapSum {
@@ -27,7 +24,8 @@ struct CapSum {
   // The sum, with each ceiling's drops blamed on that ceiling as far as it was full over all servers.
   [[nodiscard]] Line with_ceilings_judged() const;
   [[nodiscard]] Traffic traffic() const { return attribute(with_ceilings_judged(), socket_bytes, false); }
-  [[nodiscard]] CapSecond pooled() const;
+  [[nodiscard]] CapSecond pooled(bool has_all_servers) const;
+  void take_labels(const CapSecond& judged);
 };
 
 using CapSums = std::map<Key, CapSum>;
@@ -63,7 +61,7 @@ struct Rates {
   std::vector<NodeId> missing;  // Servers whose traffic is left out, in whole or in part.
   std::vector<CapRate> caps;    // Sorted by key.
   std::uint64_t digest = 0;     // Of the caps. Two replicas that heard the same servers agree on it.
-  bool is_early = false;        // Some drops may be those of a burst, which only later seconds will show.
+  bool is_early = false;        // Only later seconds will show whose loss some drops are.
   std::set<NodeId> passed;      // Missing servers that have recorded later seconds.
   std::vector<NodeId>
       unknown;  // Servers that are missing, or have left since, and may have run in that second.

@@ -24,7 +24,9 @@ std::vector<Line> lines_in(const std::string& packed) {
   return packed.empty() ? std::vector<Line>{} : unpack(packed).value_or(std::vector<Line>{});
 }
 
-bool is_doubtful(const CapSum& sum) { return sum.line.all_dropped() > 0 && may_be_burst(sum.pooled()); }
+bool is_doubtful(const CapSum& sum, bool whole) {
+  return sum.line.all_dropped() > 0 && needs_seconds_around(sum.pooled(whole));
+}
 
 class Sweep : public std::enable_shared_from_this<Sweep> {
  public:
@@ -38,8 +40,9 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
     for (const NodeId server : order_.servers) next_keys_[server] = key_of(1, Direction::kIngress);
   }
 
-  // One that only adds up the caps with these sorted `keys`. It gives no sums if a server is missing.
-  using Summed = std::function<void(Instant now, std::optional<CapSums> sums, std::size_t lines)>;
+  // One that only adds up the caps with these sorted `keys`.
+  using Summed =
+      std::function<void(Instant now, CapSums sums, const std::vector<NodeId>& missing, std::size_t lines)>;
   Sweep(Gatherer& gatherer, SweepOrder order, std::vector<Key> keys, Summed done)
       : Sweep(gatherer, std::move(order), Swept{}) {
     summed_ = std::move(done);
@@ -63,17 +66,16 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
 
  private:
   void finish(Instant now) {
-    const bool is_whole = rates_.missing.empty();
-    if (summed_) return summed_(now, is_whole ? std::optional(std::move(kept_)) : std::nullopt, lines_);
+    if (summed_) return summed_(now, std::move(kept_), rates_.missing, lines_);
     std::ranges::sort(rates_.missing);
-    if (!is_whole) kept_.clear();
-    excuse_bursts(now, gatherer_, order_, std::move(kept_),
-                  std::bind_front(&Sweep::conclude, shared_from_this()));
+    order_.silent.insert(rates_.missing.begin(), rates_.missing.end());
+    judge_sums(now, gatherer_, order_, std::move(kept_), rates_.missing.empty(),
+               std::bind_front(&Sweep::conclude, shared_from_this()));
   }
 
   // Whether a cap is full goes by its own second alone.
-  void conclude(Instant now, const CapSums& excused, bool is_early, std::size_t lines) {
-    for (const auto& [key, sum] : excused) {
+  void conclude(Instant now, const CapSums& judged, bool is_early, std::size_t lines) {
+    for (const auto& [key, sum] : judged) {
       CapRate& rate = *std::ranges::lower_bound(rates_.caps, key, {}, &CapRate::key);
       const bool was_full = rate.full;
       rate = close(key, sum);
@@ -169,7 +171,7 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
       const auto& [key, sum] = entry;
       if (key >= end) return false;
       rates_.caps.push_back(close(key, sum));
-      if (summed_ || is_doubtful(sum)) kept_[key] = sum;
+      if (summed_ || is_doubtful(sum, rates_.missing.empty())) kept_[key] = sum;
       return true;
     });
     std::ranges::sort(std::span(rates_.caps).subspan(closed), {}, &CapRate::key);
@@ -206,32 +208,34 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
   absl::flat_hash_map<Key, CapSum> sums_;
   absl::flat_hash_map<Key, Traffic> faulty_;  // Closed sums with drops that are the provider's fault,
   CapSums refused_;                           // and those with drops at the packets' other end.
-  CapSums kept_;                              // For `summed_`, or else those that may be of a burst.
+  CapSums kept_;                              // For `summed_`, or else those that need judging.
   Rates rates_;
   std::size_t lines_ = 0;
 };
 
 // Sweeps the seconds around one in turn, as each takes up to a whole round's records.
-struct BurstCheck : std::enable_shared_from_this<BurstCheck> {
-  BurstCheck(Gatherer& asker, SweepOrder middle, CapSums judged, std::vector<Key> doubtful, Excused then)
+struct Judging : std::enable_shared_from_this<Judging> {
+  Judging(Gatherer& asker, SweepOrder middle, CapSums judged, bool whole, std::vector<Key> doubtful,
+          Judged then)
       : gatherer(asker),
         order(std::move(middle)),
         sums(std::move(judged)),
+        has_all_servers(whole),
         keys(std::move(doubtful)),
         done(std::move(then)) {}
 
   void go_on(Instant now) {
     if (around.size() == kSecondsAround) around.push_back(sums);
     if (around.size() > 2 * kSecondsAround) return finish(now);
-    const SweepOrder next{order.second - kSecondsAround + std::ssize(around), order.servers};
-    std::make_shared<Sweep>(gatherer, next, keys, std::bind_front(&BurstCheck::take, shared_from_this()))
+    const SweepOrder next{order.second - kSecondsAround + std::ssize(around), order.servers, order.silent};
+    std::make_shared<Sweep>(gatherer, next, keys, std::bind_front(&Judging::take, shared_from_this()))
         ->go_on(now);
   }
 
-  void take(Instant now, std::optional<CapSums> second, std::size_t cost) {
+  void take(Instant now, CapSums second, const std::vector<NodeId>& missing, std::size_t cost) {
     lines += cost;
-    if (!second) return done(now, std::move(sums), /*is_early=*/false, lines);
-    around.push_back(*std::move(second));
+    has_all_servers = has_all_servers && missing.empty();
+    around.push_back(std::move(second));
     go_on(now);
   }
 
@@ -240,10 +244,12 @@ struct BurstCheck : std::enable_shared_from_this<BurstCheck> {
       Around<CapSecond> seconds;
       Around<const CapSecond*> records{};
       for (std::size_t index = 0; index < seconds.size(); ++index) {
-        seconds[index] = around[index][key].pooled();
+        seconds[index] = around[index][key].pooled(has_all_servers);
         records[index] = &seconds[index];
       }
-      excuse_burst(records, sums.at(key).line);
+      CapSecond judged = seconds[kSecondsAround];
+      judge_second(records, judged);
+      sums.at(key).take_labels(judged);
     }
     done(now, std::move(sums), /*is_early=*/false, lines);
   }
@@ -251,22 +257,24 @@ struct BurstCheck : std::enable_shared_from_this<BurstCheck> {
   Gatherer& gatherer;
   SweepOrder order;
   CapSums sums;
+  bool has_all_servers;
   std::vector<Key> keys;
-  Excused done;
+  Judged done;
   std::vector<CapSums> around;
   std::size_t lines = 0;
 };
 
 }  // namespace
 
-void excuse_bursts(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSums sums, Excused done) {
+void judge_sums(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSums sums, bool whole,
+                Judged done) {
   std::vector<Key> keys;
   for (const auto& [key, sum] : sums) {
-    if (serial_of(key) != 0 && is_doubtful(sum)) keys.push_back(key);
+    if (serial_of(key) != 0 && is_doubtful(sum, whole)) keys.push_back(key);
   }
   if (keys.empty() || order.second + kSecondsAround >= order.horizon)
     return done(now, std::move(sums), /*is_early=*/!keys.empty(), 0);
-  std::make_shared<BurstCheck>(gatherer, order, std::move(sums), std::move(keys), std::move(done))
+  std::make_shared<Judging>(gatherer, order, std::move(sums), whole, std::move(keys), std::move(done))
       ->go_on(now);
 }
 

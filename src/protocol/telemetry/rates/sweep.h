@@ -27,10 +27,11 @@ using Swept = std::function<void(Instant now, Rates rates, std::size_t lines)>;
 
 void sweep(Instant now, Gatherer& gatherer, SweepOrder order, Swept done);
 
-// Relabels the bursts among sums of `order.second` that lack no server, by sweeps of the seconds around it.
-// It `is_early` if some of those are needed and yet to come.
-using Excused = std::function<void(Instant now, CapSums sums, bool is_early, std::size_t lines)>;
-void excuse_bursts(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSums sums, Excused done);
+// Has judge_second() relabel the sums of `order.second`, by sweeps of the seconds around it. They are `whole`
+// if they lack no server. It `is_early` if some of those seconds are needed and yet to come.
+using Judged = std::function<void(Instant now, CapSums sums, bool is_early, std::size_t lines)>;
+void judge_sums(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSums sums, bool whole,
+                Judged done);
 
 // A server's answer to one question of a sweep, in a roster of so many `servers`. Throws StorageError.
 [[nodiscard]] wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,

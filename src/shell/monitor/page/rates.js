@@ -1,16 +1,27 @@
 // The groups that lose the largest part of their traffic, however small they are, from /v1/rates.
 import { $, element, lookUp, patch, shadowMark, showTile, withData } from "./dom.js";
-import { causeInWords, count, formatPercent, formatRate, isProvidersFault } from "./words.js";
+import { causeInWords, count, formatPercent, formatRate } from "./words.js";
+
+// The provider's part comes first however small it is, as no flood excuses it.
+function lossInWords({ dropped_bps: dropped, dropped_below_cap_bps: below, cause, cause_below_cap: fault, cap }, whole) {
+  const customers = cause === "over_cap" ? `cap of ${formatRate(cap)}` : causeInWords(cause);
+  if (!below) return customers;
+  if (below === dropped) return causeInWords(fault);
+  const rest = cause === fault ? "over its limits" : customers;
+  return `${formatPercent(below / whole)} ${causeInWords(fault)}; ${formatPercent((dropped - below) / whole)} ${rest}`;
+}
 
 function losingRows(group) {
   return ["ingress", "egress"].filter((name) => group[name].dropped_bps > 0 && group[name].cap !== "blocked").map((name) => {
-    const { offered_bps: offered, dropped_bps: dropped, cause, cap } = group[name];
+    const rates = group[name];
+    // What a full socket lost is not among the offered bytes.
+    const whole = Math.max(rates.offered_bps, rates.forwarded_bps + rates.dropped_bps);
     return withData(element("tr", "",
       element("td", "", lookUp(group.group), ...shadowMark(group.shadow)),
       element("td", "quiet optional", name),
-      element("td", `number ${isProvidersFault(cause) ? "bad" : "warn"}`, formatPercent(dropped / Math.max(offered, dropped))),
-      element("td", "number optional", formatRate(offered)),
-      element("td", "quiet", cause === "over_cap" ? `cap of ${formatRate(cap)}` : causeInWords(cause))),
+      element("td", `number ${rates.dropped_below_cap_bps ? "bad" : "warn"}`, formatPercent(rates.dropped_bps / whole)),
+      element("td", "number optional", formatRate(rates.offered_bps)),
+      element("td", "quiet", lossInWords(rates, whole))),
     { key: `${name} ${group.group}` });
   });
 }

@@ -1,7 +1,7 @@
 // The header, the tiles and the busiest groups, from /v1/overview and /v1/status.
 import { $, element, lookUp, patch, shadowMark, showTile, withData } from "./dom.js";
 import { showFleet } from "./fleet.js";
-import { count, formatMillis, formatRate, formatSum, isProvidersFault, names, timeOfDay } from "./words.js";
+import { count, formatMillis, formatRate, formatSum, names, timeOfDay } from "./words.js";
 
 const TRAFFIC_TILES = ["forwarded", "below", "delay"];
 const TILES = ["leased", "serving", ...TRAFFIC_TILES];
@@ -27,21 +27,20 @@ function busyRow(cap, chosen) {
   const real = cap.dropped_bps - cap.shadow_dropped_bps;
   const dropped = [real && formatRate(real), cap.shadow_dropped_bps && `(would drop ${formatRate(cap.shadow_dropped_bps)})`]
     .filter(Boolean).join(" ") || "–";
-  const blamed = isProvidersFault(cap.cause) && real > 0;
   return withData(element("tr", cap.group === chosen ? "chosen" : "",
     element("td", "", lookUp(cap.group), ...shadowMark(cap.shadow)),
     element("td", "quiet", cap.direction),
     element("td", "quiet optional", gauge),
     element("td", "number", formatRate(cap.offered_bps)),
-    element("td", blamed ? "number bad" : "number", dropped),
+    element("td", cap.dropped_below_cap_bps ? "number bad" : "number", dropped),
     element("td", "number optional", cap.mean_delay_ms ? formatMillis(cap.mean_delay_ms) : "–")),
   { key: `${cap.direction} ${cap.group}` });
 }
 
 // Packets that waited, as in the socket of a paused server, leave in a later second than they came in.
-function originOfForwarded({ offered_bps: offered, forwarded_bps: forwarded }) {
+function originOfForwarded({ offered_bps: offered, forwarded_bps: forwarded, servers }) {
   const isMore = forwarded > offered && formatRate(forwarded) !== formatRate(offered);
-  return isMore ? `${formatRate(offered)} offered, and ${formatRate(forwarded - offered)} from earlier` : `of ${formatRate(offered)} offered`;
+  return isMore ? `${formatSum(offered, servers)} offered, and ${formatRate(forwarded - offered)} from earlier` : `of ${formatSum(offered, servers)} offered`;
 }
 
 export function showRegion(region, status, chosen) {
@@ -82,7 +81,7 @@ export function showRegion(region, status, chosen) {
   showTile("forwarded", formatSum(region.forwarded_bps, servers), originOfForwarded(region) +
     (uncounted.length ? `; ${uncounted.length > 3 ? count(uncounted.length, "server") : names(uncounted)} not counted` : ""));
   showTile("below", formatSum(region.dropped_below_cap_bps, servers),
-    `and ${formatRate(region.dropped_over_cap_bps)} over caps`, losing ? "bad" : "");
+    `and ${formatSum(region.dropped_over_cap_bps, servers)} over caps`, losing ? "bad" : "");
   showTile("delay", formatMillis(region.mean_delay_ms), `on average; ${formatMillis(region.longest_delay_ms)} at most`);
   const blind = uncounted.length === servers.length;
   if (blind) for (const id of TRAFFIC_TILES) showTile(id, "unknown", "no server was counted");

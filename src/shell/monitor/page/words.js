@@ -7,8 +7,9 @@ function toThreeFigures(number, unit) {
 
 // A cap may be a word, such as `unlimited`.
 export const formatRate = (rate) => (typeof rate === "string" ? rate : toThreeFigures(rate, "bps"));
-// A sum over `servers` is only a lower bound if one that may be running was not counted.
-const isPartial = (servers) => servers.some((server) => !server.counted && !["silent", "stopped"].includes(server.state));
+// A sum over `servers` is only a lower bound if one that may be running was not counted. A silent one may be
+// cut off, and forward by the outage policy or an override.
+const isPartial = (servers) => servers.some((server) => !server.counted && server.state !== "stopped");
 export const formatSum = (rate, servers) => (!isPartial(servers) ? formatRate(rate) : rate ? `≥ ${formatRate(rate)}` : "unknown");
 export const formatBytes = (bytes) => toThreeFigures(bytes, "B");
 export const formatPercent = (part) => (part > 0 && part < 0.001 ? "<0.1%" : `${Number((100 * part).toFixed(part < 0.1 ? 1 : 0))}%`);
@@ -21,5 +22,4 @@ export const names = (nodes) => nodes.map((node) => node.id).join(" ");
 const CUSTOMERS_CAUSES = {
   over_cap: "over its cap", over_ceiling: "over a ceiling", other_cap: "the other end's cap", blocked: "blocked",
 };
-export const isProvidersFault = (cause) => Boolean(cause) && !(cause in CUSTOMERS_CAUSES);
 export const causeInWords = (cause) => CUSTOMERS_CAUSES[cause] ?? `provider: ${cause.replaceAll("_", " ")}`;
