@@ -46,4 +46,4 @@ Judging a burst by its own second's profile would need no wait. But one that rea
 | A server's own metrics called a burst `over_cap` | Its counts are the same whether or not another server carried the rest of a flood, and a counter cannot be taken back | The label is `over_share`, and claims no fault. Allocators export the judged totals, and the alert and the dashboard go by those. `MetricsTest.OnlyTheRegionsMetrics*` |
 | A group's offered bytes included its part of a full socket's loss, even if none of those packets was its own | The kernel gives only a count. A filter on the socket could count arrivals, but needs a privilege that a relay does not have | Offered bytes are only those that were read. The estimate stands alone as the cause `full_socket`, and no longer turns into `over_cap` where the cap had no room. `ExplainTest.AFullSocketThatLostOnly*` |
 
-Taking the estimate out of the drops too would leave no guess at all. But a group on a paused or overloaded server would then show next to no loss, and get no event.
+Taking the estimate out of the drops too would leave no guess at all. But a group on a paused or overloaded server would then show next to no loss, and get no event. So that stays open: `ExplainTest.KnownIssue*`.

@@ -11,6 +11,12 @@
 
 **Measured.** One download of 22 s through a cap of 50 Mbps, on three relays. The figures are the bytes blamed on the provider, from one run each.
 
+| download | 0.5.0 | now |
+| --- | --- | --- |
+| BBR, round trip of 40 ms | 261 kB | 0 |
+| BBR, 100 ms | 645 kB | 0 |
+
+A first version took a second to press on its cap only if over 3% of the cap came too fast. A download that began in a second's last 150 ms then still had 147 kB blamed on the provider. Now any sixteenth above the cap's rate counts.
 
 **Wrong guess.** The rule that turns `over_cap` into `burst` was the first suspect. In the BBR runs it relabelled nothing: the servers' own counters had exactly the bytes that `explain` blamed on the provider.
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "config/state/members.h"
+#include "support/known_issue.h"
 #include "telemetry/explain/ceilings.h"
 #include "telemetry/fake_region.h"
 
@@ -406,6 +407,14 @@ TEST_F(ExplainTest, AFullSocketThatLostOnlyOthersPacketsAddsNoOfferedBytes) {
   ASSERT_THAT(explanation.blanks, testing::ElementsAre(Blank{server_id(2), Blank::Kind::kEstimated, 3}));
   EXPECT_EQ(total.offered, total.forwarded);
   EXPECT_THAT(explanation.lacking, testing::Each(true));
+}
+
+TEST_F(ExplainTest, KnownIssueAFullSocketThatLostOnlyOthersPacketsAddsNoDrops) {
+  region.offer(server_id(2), passing(kAcme, 100'000));
+  region.set_condition(server_id(2), {.received_packets = 1000, .socket_dropped_packets = 27});
+  const Traffic total = region.explain(0, 1, run(3)).directions[0].total;
+  ASSERT_LE(total.all_dropped(), total.forwarded * 27 / 1000);
+  known_issue::fails("explain-blames-wrongly", [&] { EXPECT_EQ(total.all_dropped(), 0); });
 }
 
 TEST_F(ExplainTest, RealDropsInTheSecondOfASwitchToShadowModeLeaveTheCapNoRoom) {

@@ -223,9 +223,11 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
       return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).*flag;
     });
   };
-  name_flagged(&FleetServer::is_far, fmt::format("over {} ms from {}, so customers may get too little there", lease::kQuickRoundTrip / 1ms, self));
+  name_flagged(&FleetServer::is_far, fmt::format("over {} ms from {}, so customers may get too little there",
+                                                 lease::kQuickRoundTrip / 1ms, self));
   name_flagged(&FleetServer::disk_fails, "cannot write to their disks, so usage and changes are at risk");
-  name_flagged(&FleetServer::unproved_exit, "bills have gaps, as members use a device that these cannot follow; see their logs");
+  name_flagged(&FleetServer::unproved_exit,
+               "bills have gaps, as members use a device that these cannot follow; see their logs");
   for (const OverrideMode mode : {OverrideMode::kEvenShares, OverrideMode::kForwardAll}) {
     name_those(servers, fmt::format("caps may leak under the override {}", to_string(mode)),
                [name = std::string(to_string(mode))](const Json& node) { return node["override"] == name; });
