@@ -32,13 +32,16 @@ class WhoseLoss : public testing::Test {
   // The part of the cap that the provider lost in the middle one of five seconds.
   std::uint64_t providers_percent(const Line& before, const Line& middle, const Line& after) {
     const Second second = region.now() + 2;
+    std::uint64_t early = 0;
     for (const Line* const line : {&before, &before, &middle, &after, &after}) {
       offer(*line);
       region.run(1s);
+      if (region.now() == second + 1) early = region.losing_caps(second).caps.at(0).dropped_below_cap;
     }
     region.run(1s);
     const Traffic explained = region.explain(0, 1, {second, second + 1}).directions[0].total;
     const CapRate listed = region.rates(1, {.limit = 1}, second).groups.at(0).directions[0];
+    EXPECT_LE(early, listed.dropped_below_cap);  // An event may have gone by that.
     EXPECT_EQ(listed.dropped, middle.all_dropped());
     EXPECT_EQ(listed.dropped_below_cap, explained.dropped_below_cap());
     return (explained.dropped_below_cap() + kPercent / 2) / kPercent;
@@ -95,6 +98,10 @@ TEST_F(WhoseLoss, ASenderThatOvershootsAsItFillsItsCapLosesByItsOwnFault) {
 TEST_F(WhoseLoss, AnOvershootAtTheVeryEndOfASecondIsTheSendersFault) {
   const Line start = second_of(16, 2, DropCause::kBurst, 0xcf60'0000'0000'0000);
   EXPECT_EQ(providers_percent({.key = kAcme}, start, second_of(100, 7)), 0);
+}
+
+TEST_F(WhoseLoss, AFirstSecondThatGetsTheFloorIsNotTheProvidersFault) {
+  EXPECT_EQ(providers_percent(second_of(12, 0), second_of(92, 32, DropCause::kBurst), second_of(90, 0)), 0);
 }
 
 TEST_F(WhoseLoss, ALullInAFullCapIsNotTheProvidersFault) {

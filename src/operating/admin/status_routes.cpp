@@ -134,6 +134,11 @@ void add_shards(const FleetStatus& fleet, Json& allocator) {
                        {"busy", std::round(1000 * thread.busy) / 1000}});
 }
 
+std::string far_servers_problem(const std::string& self) {
+  return fmt::format("over {} ms from {}, so customers may get too little there",
+                     lease::kQuickRoundTrip / 1ms, self);
+}
+
 std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
   std::vector<std::string> problems = overview.host_problems;
   const std::string self = to_string(overview.fleet.self);
@@ -223,8 +228,7 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
       return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).*flag;
     });
   };
-  name_flagged(&FleetServer::is_far, fmt::format("over {} ms from {}, so customers may get too little there",
-                                                 lease::kQuickRoundTrip / 1ms, self));
+  name_flagged(&FleetServer::is_far, far_servers_problem(self));
   name_flagged(&FleetServer::disk_fails, "cannot write to their disks, so usage and changes are at risk");
   name_flagged(&FleetServer::unproved_exit,
                "bills have gaps, as members use a device that these cannot follow; see their logs");

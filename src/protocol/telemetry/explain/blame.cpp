@@ -18,6 +18,7 @@ constexpr double kSteep = 1.5;
 // A part of the cap. Servers end their seconds a few milliseconds apart, and more when they are busy.
 constexpr double kSamplingError = 0.03;
 constexpr double kFull = 1 - kSamplingError;
+constexpr double kFloor = 0.9;  // The part of its cap that steady demand is promised.
 
 constexpr auto kNoLease = static_cast<std::size_t>(DropCause::kNoLease);
 constexpr auto kSliceLag = static_cast<std::size_t>(DropCause::kSliceLag);
@@ -125,24 +126,43 @@ std::uint64_t relabel(std::uint64_t bytes, std::uint64_t& from, std::uint64_t& t
   return bytes - moved;
 }
 
+bool is_judged(const Line& line) {
+  return line.blocked == 0 && line.cap != kBlocked && line.cap != kUnlimited;
+}
+
+// For a second around which the cap was reached. `line` is its sum.
+void blame_overshoot(const Pooled& second, std::uint64_t socket_bytes, Line& line) {
+  if (!is_judged(line) || !presses_on_cap(second)) return;
+  const double shortfall = passed(second.sum) >= kFloor ? 0 : due(second) - passed(second.sum);
+  const std::uint64_t overshot = minus(unforeseen(line), unexplained(shortfall, line, socket_bytes));
+  auto& dropped = line.dropped;
+  relabel(relabel(overshot, dropped[kBurst], dropped[kOverCap]), dropped[kSliceLag], dropped[kOverCap]);
+}
+
 // `line` is of the middle second.
 void judge(const Around<Pooled>& seconds, const Doubts& doubts, Line& line) {
-  if (line.blocked > 0 || line.cap == kBlocked || line.cap == kUnlimited) return;
+  if (!is_judged(line)) return;
   auto& dropped = line.dropped;
   if (stayed_under_cap(seconds)) {
     if (doubts.has_all_servers) dropped[kBurst] += std::exchange(dropped[kOverCap], 0);
     return;
   }
-  const Pooled& middle = seconds[kSecondsAround];
-  const auto bytes_of = [&](double shortfall) { return unexplained(shortfall, line, doubts.socket_bytes); };
-  std::uint64_t providers = unforeseen(line);
-  if (presses_on_cap(middle)) providers = std::min(providers, bytes_of(due(middle) - passed(middle.sum)));
-  if (!doubts.may_be_held_elsewhere)
-    providers = std::max(providers, bytes_of(shortfall_under_overload(seconds, doubts.has_all_servers)));
+  const Line labelled = line;
+  blame_overshoot(seconds[kSecondsAround], doubts.socket_bytes, line);
+  if (doubts.may_be_held_elsewhere) return;
+  const std::uint64_t lacking =
+      unexplained(shortfall_under_overload(seconds, doubts.has_all_servers), line, doubts.socket_bytes);
+  const std::uint64_t bursts =
+      std::min(minus(lacking, unforeseen(line)), labelled.dropped[kBurst] - dropped[kBurst]);
+  relabel(bursts, dropped[kOverCap], dropped[kBurst]);  // The server was right about those.
+  relabel(minus(lacking, unforeseen(line)), dropped[kOverCap], dropped[kSliceLag]);
+}
 
-  relabel(minus(providers, unforeseen(line)), dropped[kOverCap], dropped[kSliceLag]);
-  const std::uint64_t rest = relabel(minus(unforeseen(line), providers), dropped[kBurst], dropped[kOverCap]);
-  relabel(rest, dropped[kSliceLag], dropped[kOverCap]);
+Pooled with_socket_loss(const CapSecond& second) {
+  Pooled all{second.sum, second.profile};
+  all.sum.offered += second.socket_bytes;
+  all.profile.spread(second.socket_bytes, 0);
+  return all;
 }
 
 // A group counts a ceiling's drops as its own, unless they are over that ceiling. Returns the rise of those.
@@ -159,12 +179,8 @@ std::int64_t follow_ceiling(const Line& before, const Line& after, Line& group) 
 
 std::map<Serial, std::int64_t> judge_second(const Around<const CapSecond*>& seconds, CapSecond& judged) {
   Around<Pooled> lines;
-  std::ranges::transform(seconds, lines.begin(), [](const CapSecond* each) {
-    Pooled second{each->sum, each->profile};
-    second.sum.offered += each->socket_bytes;
-    second.profile.spread(each->socket_bytes, 0);
-    return second;
-  });
+  std::ranges::transform(seconds, lines.begin(),
+                         [](const CapSecond* each) { return with_socket_loss(*each); });
   const bool has_all_servers = std::ranges::all_of(seconds, &CapSecond::has_all_servers);
   judge(lines, {.has_all_servers = has_all_servers, .socket_bytes = judged.socket_bytes}, judged.sum);
 
@@ -182,10 +198,19 @@ std::map<Serial, std::int64_t> judge_second(const Around<const CapSecond*>& seco
   return blamed;
 }
 
+void judge_early(CapSecond& second) {
+  blame_overshoot(with_socket_loss(second), second.socket_bytes, second.sum);
+  for (auto& [ceiling, pooled] : second.ceilings) {
+    const Pooled before = pooled;
+    blame_overshoot(before, 0, pooled.sum);
+    follow_ceiling(before.sum, pooled.sum, second.sum);
+  }
+}
+
 bool needs_seconds_around(const CapSecond& second) {
   const auto is_in_doubt = [&](const Pooled& pooled) {
     const Line& line = pooled.sum;
-    if (line.blocked > 0 || line.cap == kBlocked || line.cap == kUnlimited) return false;
+    if (!is_judged(line)) return false;
     const bool may_be_short =
         load(line) >= kFull && in_sight(line, second.has_all_servers) - passed(line) > kSamplingError;
     if (line.dropped[kOverCap] > 0 && (may_be_short || (second.has_all_servers && load(line) <= 1)))

@@ -48,7 +48,10 @@ using Around = std::array<Each, 2 * kSecondsAround + 1>;  // With the second to 
 // Returns how many more bytes each ceiling is to blame for.
 std::map<Serial, std::int64_t> judge_second(const Around<const CapSecond*>& seconds, CapSecond& judged);
 
-// Whether that could relabel anything.
+// Until the next seconds are recorded: leaves the provider only what judge_second() is sure to leave it.
+void judge_early(CapSecond& second);
+
+// Whether judge_second() could relabel anything.
 [[nodiscard]] bool needs_seconds_around(const CapSecond& second);
 
 }  // namespace tidegate::telemetry

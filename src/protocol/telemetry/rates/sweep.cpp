@@ -89,7 +89,7 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
 
   CapRate close(Key key, const CapSum& sum) {
     const Traffic traffic = sum.traffic();
-    if (traffic.dropped_below_cap() > 0) faulty_[key] = traffic;
+    if (traffic.dropped_below_cap() > 0 || faulty_.contains(key)) faulty_[key] = traffic;
     if (sum.line.refused_elsewhere > 0) refused_[key] = sum;
     return rate_of(key, sum, traffic);
   }
@@ -272,8 +272,14 @@ void judge_sums(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSum
   for (const auto& [key, sum] : sums) {
     if (serial_of(key) != 0 && is_doubtful(sum, whole)) keys.push_back(key);
   }
-  if (keys.empty() || order.second + kSecondsAround >= order.horizon)
+  if (keys.empty() || order.second + kSecondsAround >= order.horizon) {
+    for (const Key key : keys) {
+      CapSecond second = sums.at(key).pooled(whole);
+      judge_early(second);
+      sums.at(key).take_labels(second);
+    }
     return done(now, std::move(sums), /*is_early=*/!keys.empty(), 0);
+  }
   std::make_shared<Judging>(gatherer, order, std::move(sums), whole, std::move(keys), std::move(done))
       ->go_on(now);
 }
