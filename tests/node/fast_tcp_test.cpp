@@ -1,5 +1,6 @@
 // TCP on a large slice waits at its worker, in front of a lane that stays open.
 #include "node/worker_plane.h"
+#include "support/known_issue.h"
 
 namespace tidegate::worker_test {
 namespace {
@@ -30,6 +31,15 @@ class FastTcp : public testing::Test {
       server.control();
     }
     return static_cast<double>(plane.passed_bytes[1] - before);
+  }
+
+  // The same while a thread is behind. Returns whether the lane still has its queue.
+  bool press_for(Duration span, const std::vector<PacketHeader>& packets) {
+    for (Duration left = span; left > 0s; left -= 1ms) {
+      server.coordinator.lanes().press(server.now);
+      run(1ms, packets);
+    }
+    return server.coordinator.lanes().queue(kIn) != LaneQueue::kNone;
   }
 
   // Windows that are worth 16 ms come at four times the slice's rate, and use 80% of it.
@@ -84,16 +94,14 @@ TEST_F(FastTcp, FloodGetsNoQueueWhetherItIsUdpOrTcp) {
 }
 
 TEST_F(FastTcp, GivesUpItsQueueOnlyToAThreadThatHasLongHeldItBelowItsSlice) {
-  const auto press_for = [&](Duration span, const std::vector<PacketHeader>& packets) {
-    for (Duration left = span; left > 0s; left -= 1ms) {
-      server.coordinator.lanes().press(server.now);
-      run(1ms, packets);
-    }
-    return server.coordinator.lanes().queue(kIn) != LaneQueue::kNone;
-  };
   EXPECT_TRUE(press_for(2s, {tcp(kOffloaded), tcp(kOffloaded / 4)}));
   EXPECT_TRUE(press_for(900ms, {tcp(kOffloaded / 2)}));
   EXPECT_FALSE(press_for(300ms, {tcp(kOffloaded / 2)}));
+}
+
+TEST_F(FastTcp, KnownIssueWindowsLoseNothingBelowTheSliceOfAServerThatHasFallenBehind) {
+  ASSERT_FALSE(press_for(1200ms, {tcp(kOffloaded / 2)}));
+  known_issue::fails("fast-tcp-outruns-a-thread", [&] { expect_windows_to_pass(kOffloaded); });
 }
 
 TEST_F(FastTcp, WhatHasWaitedItsTimeGoesToAPoolThatHasRoom) {
@@ -110,6 +118,14 @@ TEST_F(FastTcp, PacedSenderThatFillsItsSliceAsksForMoreOfACapWithRoom) {
   run(500ms, {tcp(kOffloaded * 0.994)});
   EXPECT_LE(worker.held(), 1);
   EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
+}
+
+TEST_F(FastTcp, OneReleaseIsShortHoweverMuchRoomAStallHasLeft) {
+  run(15ms, std::vector(2, tcp(kOffloaded)));
+  server.now += 10ms;
+  server.control();
+  EXPECT_LE(run(kStep, {}), 7 * kOffloaded);
+  EXPECT_TRUE(worker.has_releases());
 }
 
 TEST_F(FastTcp, PingThatTheLaneHasRoomForPassesTheQueue) {

@@ -244,9 +244,10 @@ bool Lanes::is_flood(const Gate& gate) const {
          gate.demand.rate() > leniency * tuning::kDensePackets * tuning::kFullPacket;
 }
 
-void Lanes::press(Instant now) {
-  if (now > std::exchange(pressed_at_, now) + tuning::kTimerSlack) pressed_since_ = now;
-  if (now >= pressed_since_ + kWindow) overrun_at_ = now;
+void Lanes::note_behind(Instant at) {
+  if (at <= behind_at_) return;
+  if (at > std::exchange(behind_at_, at) + tuning::kTimerSlack) behind_since_ = at;
+  if (at >= behind_since_ + kWindow) overrun_at_ = at;
 }
 
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.

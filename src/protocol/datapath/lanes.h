@@ -62,7 +62,11 @@ class Lanes {
   void overflow(Instant now, CapId cap);
 
   // A thread that takes held packets is falling behind, so for a while every dense flow keeps to its lane.
-  void press(Instant now);
+  void press(Instant now) {
+    pressed_at_ = now;
+    note_behind(now);
+  }
+  void note_behind(Instant at);  // One was behind then, which counts only if it lasts.
   [[nodiscard]] bool is_pressed() const { return polled_at_ < pressed_at_ + tuning::kOverloadMemory; }
 
   // ---- For the GateTable
@@ -129,9 +133,10 @@ class Lanes {
 
   Instant polled_at_ = kLongAgo;
   Instant pressed_at_ = kLongAgo;
-  Instant pressed_since_ = kLongAgo;  // Without a break.
-  Instant overrun_at_ = kLongAgo;     // When that had last gone on for longer than a stall would explain.
-  Ring<CapId> retries_;               // Lanes to open without waiting for a packet.
+  Instant behind_at_ = kLongAgo;
+  Instant behind_since_ = kLongAgo;  // Without a break.
+  Instant overrun_at_ = kLongAgo;    // When that had last gone on for longer than a stall would explain.
+  Ring<CapId> retries_;              // Lanes to open without waiting for a packet.
   Instant retry_at_ = kLongAgo;
   Ring<CapId> new_caps_;
   std::size_t opened_at_once_ = 0;  // Since the last poll.

@@ -266,6 +266,7 @@ Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& cha
   const std::size_t own = held_.size_of(customers);
   const bool is_flooding =
       own >= HoldQuota::of_tickets(held_.size()) ||
+      (waits && header.is_tcp() && held_.bytes() > tuning::kMostHeldBytes) ||
       ((line == nullptr || must_defer(now, *line)) &&
        !quota_.has_place(now, own, held_.size(), kMaxHeldPackets - requests_.write_available()));
   // A full lane that keeps no queue is busy with the one that it has inherited.

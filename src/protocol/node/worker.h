@@ -158,6 +158,7 @@ class Worker {
     Published<std::uint64_t> billing_doubts;
     Published<std::uint64_t> postponed_bytes;
     Published<Instant> last_packet{kLongAgo};
+    Published<Instant> behind_at{kLongAgo};      // When a release last left TCP that it had not got to.
     Published<Instant> backlog_until{kLongAgo};  // See StallMemory.
   };
 

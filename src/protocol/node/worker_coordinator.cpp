@@ -94,8 +94,10 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   served_at_ = now;
   behind_ = false;
   std::size_t backlog = 0;
-  for (const auto& worker : workers_)
+  for (const auto& worker : workers_) {
     backlog += worker->requests_.read_available() + worker->shadow_packets_.read_available();
+    lanes_.note_behind(worker->counters_.behind_at.get());
+  }
   many_requests_ = backlog >= kManyRequests;
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);

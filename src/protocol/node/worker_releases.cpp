@@ -10,6 +10,8 @@ namespace {
 // thread.
 constexpr std::size_t kFewestWaitersServed = 256;
 
+constexpr auto kFullPacket = static_cast<std::size_t>(tuning::kFullPacket);
+
 // The promised hold ends a little later, which leaves time for the way out. Only a cap with huge trains
 // passes a packet that it has held for longer than usual.
 [[nodiscard]] Instant must_leave_by(const HeldLines::Packet& packet, Instant decided_at) {
@@ -81,9 +83,16 @@ void Worker::take_prompt_replies(std::span<Decision> decisions) {
 std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released) {
   std::size_t count = 0;
   line.lacks_room = false;
+  // A batch keeps its room in the lane until it has left, and its thread from reading. So offloaded packets
+  // count by their bytes.
+  const std::size_t bytes_at_end = held_.bytes() - std::min(held_.bytes(), steps_left_ * kFullPacket);
   for (; line.first_waiting != HeldLines::kNone && count < released.size() && steps_left_ > 0;
        --steps_left_) {
     if (line.deferred > 0 && !must_defer(now, line)) break;
+    if (held_.bytes() < bytes_at_end && line.waiting_tcp > 0) {
+      counters_.behind_at.set(now);
+      break;
+    }
     const Ticket ticket = line.first_waiting;
     const PacketHeader& header = held_[ticket].header;
     const Charge charge{line.source, line.destination, header.length};
