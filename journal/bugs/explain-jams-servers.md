@@ -6,6 +6,8 @@
 
 **Fix.** `telemetry/reader_queue` holds every question that only serves a reader. The monitor's thread works on it when no other task waits. A question is worked out once, and dropped when its asker's timeout has passed, even half done. History is read 128 seconds at a time, so an hour's question holds up a sample no longer than two minutes' does. Allocators use the same queue, and put answers together in their spare time too. Their limit of 32 calls was shared with bills; `explain` now has its own.
 
+In the same scene with two minutes, `/metrics` then answered, the bill had no gap, and the stop took 1.3 s.
+
 **Choices,** by reasoning and not by measurement:
 
 | option | why not |

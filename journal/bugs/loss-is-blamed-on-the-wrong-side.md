@@ -9,14 +9,25 @@
 | A dead allocator gave "Data is missing" on complete figures | Allocators were listed with the servers, though they only add reasons | Only servers are listed |
 | A total lacked its "≥" while a cut-off server forwarded under `even-shares` | The page took a silent server for one that forwards nothing | Any server that is neither counted nor stopped makes it a lower bound |
 
-**Measured.** One download of 22 s through a cap of 50 Mbps, on three relays. The figures are the bytes blamed on the provider, from one run each.
+**Measured.** Downloads of 22 s through a cap of 50 Mbps, on three relays with two cores. The figures are the bytes blamed on the provider, one for each run.
 
-| download | 0.5.0 | now |
+| download, round trip | 0.5.0 | now |
 | --- | --- | --- |
-| BBR, round trip of 40 ms | 261 kB | 0 |
+| BBR, none added | 0 | 0 |
+| BBR, 20 ms | not run | 0 |
+| BBR, 40 ms | 261 kB | 0 and 726 kB |
 | BBR, 100 ms | 645 kB | 0 |
+| CUBIC, 40 ms | 1,067 kB | 0 |
 
-A first version took a second to press on its cap only if over 3% of the cap came too fast. A download that began in a second's last 150 ms then still had 147 kB blamed on the provider. Now any sixteenth above the cap's rate counts.
+In the run with 726 kB, BBR overshot and fell back, and offered only 32% and 56% of the cap in its first two seconds. No second had reached the cap, so that loss is a `burst`, and it raised the only `provider_drops` of the six runs. The sums cannot tell it from any other sender's burst under its cap.
+
+Three earlier versions still blamed the provider:
+
+| version | what showed | change |
+| --- | --- | --- |
+| A second pressed on its cap only if over 3% of the cap came too fast | 147 kB, of a download that began late in a second | Any sixteenth above the cap's rate counts |
+| One second's shortfall counted from 3% | 195 kB, in a first second that got 92% | A lone second that gets the floor is full |
+| Seconds that could not be judged yet kept the servers' labels | Events for drops that `explain` gave to the customer | `judge_early()` leaves the provider only what no later second can take back |
 
 **Wrong guess.** The rule that turns `over_cap` into `burst` was the first suspect. In the BBR runs it relabelled nothing: the servers' own counters had exactly the bytes that `explain` blamed on the provider.
 

@@ -5,10 +5,11 @@ import { causeInWords, count, formatPercent, formatRate } from "./words.js";
 // The provider's part comes first however small it is, as no flood excuses it.
 function lossInWords({ dropped_bps: dropped, dropped_below_cap_bps: below, cause, cause_below_cap: fault, cap }, whole) {
   const customers = cause === "over_cap" ? `cap of ${formatRate(cap)}` : causeInWords(cause);
-  if (!below) return customers;
-  if (below === dropped) return causeInWords(fault);
+  if (!below) return [customers];
+  if (below === dropped) return [causeInWords(fault)];
   const rest = cause === fault ? "over its limits" : customers;
-  return `${formatPercent(below / whole)} ${causeInWords(fault)}; ${formatPercent((dropped - below) / whole)} ${rest}`;
+  return [`${formatPercent(below / whole)} ${causeInWords(fault)}; `, element("br", ""),
+    `${formatPercent((dropped - below) / whole)} ${rest}`];
 }
 
 function losingRows(group) {
@@ -21,7 +22,7 @@ function losingRows(group) {
       element("td", "quiet optional", name),
       element("td", `number ${rates.dropped_below_cap_bps ? "bad" : "warn"}`, formatPercent(rates.dropped_bps / whole)),
       element("td", "number optional", formatRate(rates.offered_bps)),
-      element("td", "quiet", lossInWords(rates, whole))),
+      element("td", "quiet", ...lossInWords(rates, whole))),
     { key: `${name} ${group.group}` });
   });
 }
