@@ -55,7 +55,6 @@ class RouterBed:
             self.router.run, program, "group", "set", "customer", "--mode", mode, "--members", LOADED,
             "--wait", "--timeout", 30, "--endpoint", f"http://127.0.0.1:{ADMIN_PORT}",
             "--token-file", folder / "tokens", "--cap")
-        self.set_cap("unlimited")
         time.sleep(2)  # A server waits for a second before its first lease.
 
     @contextlib.contextmanager
