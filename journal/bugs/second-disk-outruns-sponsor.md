@@ -1,6 +1,6 @@
 # second-disk-outruns-sponsor: a replica ran on a second disk behind its sponsor's back
 
-Mended for two disks in one machine that has not rebooted. It was found when [the orderly restart](restart-after-zone-loss.md) was designed, and has been played only in the simulator.
+It was found when [the orderly restart](restart-after-zone-loss.md) was designed, and has been played only in the simulator.
 
 1. One replica and most servers are cut off. A second replica stops in order, and leaves its note with the third.
 2. It starts on another disk on the far side of the cut, and saves a change there.
@@ -14,10 +14,21 @@ The sponsor's side gets exactly the messages that it would if the replica had be
 | Bind the note to the machine's memory | The second disk may be in another machine, and the note must outlast a reboot |
 | Give up the note | After the loss of a zone, any restart of an allocator would stop all capped traffic until the zone is back |
 
-**Test.** `OrderlyStopTest.KnownIssueItsDiskIsNotBelievedOnceAProcessHasRunOnAnotherBesideTheZone`.
+**A first fix** covered two disks in one machine. An allocator notes in `/dev/shm` how far it has applied, and the next process believes the sponsor only once it has applied as much: `OrderlyStopTest.ItsDiskIsNotBelievedIfTheMachineRemembersMore`.
 
-**What the argument does not cover,** as the tester of the fixes to leases (a model) read it. It holds if the cut is total, and no server on the sponsor's side heard the second process.
-It shows that the sponsor cannot tell, and not that there is no fix: the first and third options close it, at a cost in availability.
+**The fix.** The first option need not hold up every start. A word now counts only with a quarter of the witnesses that have seen no new fence. So a process whose fence has reached over three quarters has voided every word, whichever disk it is on. Only one that reaches fewer waits out the five minutes.
+Leases go on meanwhile, by attestation. The name on the disk no longer decides who waits, which also ends [the wait of a cold start](cold-start-waits-for-sponsor.md).
 
-**Fix.** Nor did it cover two disks in one machine. An allocator now notes in `/dev/shm` how far it has applied, and the next process believes the sponsor only once it has applied as much.
-The test is `OrderlyStopTest.ItsDiskIsNotBelievedIfTheMachineRemembers*`. It costs a small write to memory, ten times a second at most.
+Each option was built, and played through the tests of consensus, `ScriptedZoneLoss.*` and 100 new seeds of `zones` from 5,400,001. No option failed a seed that the old code passed, as the schedules seldom come this way.
+
+| option | what it broke, besides the tests of the word itself |
+| --- | --- |
+| Wait five minutes unless every witness answers | Four tests of cold starts, which lack a few servers |
+| The same, with a word and a wait of 5 s | The same four. Nor would a word outlast a reboot |
+| No word | Two stories, in which an orderly restart stopped all capped traffic for good |
+| Wait unless three quarters answer; a word needs a quarter | Nothing, once witnesses on empty disks counted as answering |
+
+**Tests.** `OrderlyStopTest.ItsDiskIsNotBelievedOnceAProcessHasRunOnAnotherBesideTheZone`, `*TheOneWitnessThatARevocationMissed*`, and for the cost `ScriptedZoneLoss.TheFloorIsKeptOnceAReplicaReturns*`.
+
+**Cost.** Changes and reads wait five minutes if an allocator starts while another is down, and a quarter to a half of the witnesses are silent. A leader drops dead witnesses within seconds, so they must have gone while there was none, or have been stopped in order within ten minutes.
+An orderly restart beside under a quarter of the witnesses now stops traffic, as a crash does. While an allocator of 0.5.0 runs, it goes by the old rules.
