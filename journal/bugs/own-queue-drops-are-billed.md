@@ -42,8 +42,11 @@ An independent tester found a fourth: through a Linux bridge whose port had a fu
 From Linux 6.13 a sender can number each stamp, so the server now knows which datagrams have left, even if the stamp shows an encrypted packet or none: `test_a_class_that_others_overtake_passes_no_cap_behind_*`. The firewall stood in for encryption.
 Such a link still counts as one without stamps for bills. By reading, a tunnel gives none for a datagram that it cuts into fragments, which would then go unbilled.
 A tester (a model) found that the first version took such a datagram for lost, with no gap, if the link had also had readable stamps. It is now billed: `test_bills_what_leaves_encrypted_*`.
-**Open** on older kernels, and where no driver stamps at all: `test_known_issue_a_link_without_stamps_hides_a_stalled_queue_*` shows 131 to 134%. Charging every cap for all that the socket holds would starve small ones behind any standing queue.
+On older kernels, and where no driver stamps at all, it still gave 131 to 134%. The server now reads the kinds of all queues in its namespace. If one may reorder a flow, a datagram counts as waiting until its socket holds too little for it.
+That went from 132.4% to at most 101% in `test_a_class_that_others_overtake_passes_no_cap_where_no_driver_stamps`. To refuse such links would have stopped all their traffic, also while no queue is long. To assume no order on any link would have cost every encrypted tunnel the same.
+COST9
 
 **A queue's counter now marks the bill.** It cannot say whose bytes were lost, but it shows that some may have been. A thread reads the root queue of each route's device twice a second (`daemon/relay/drop_watch`), as that question waits for a lock in the kernel.
 A drop there starts full tracing, and is a gap if the server has just billed datagrams without a stamp, and had none refused (`test_drops_that_come_with_no_delay_*`). So other programs' drops on that device cost a second's gap, and the CPU of tracing while they last.
-**Open** for drops below that device, which its queue does not count.
+It now follows a drop upwards too, from a port to its bridge or bond, and from a card to its VLANs and macvlans: `test_prompt_drops_in_a_bridges_port_without_stamps_are_a_gap`. It lists the devices only after some queue has dropped.
+**Open** for drops that no queue in the namespace counts, as by a filter on a port. The counters of filters are shared with incoming traffic, and would keep a sound server tracing and in doubt.

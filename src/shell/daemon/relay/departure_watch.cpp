@@ -87,7 +87,8 @@ void DepartureWatch::poll(Instant now, std::vector<Outcome>& outcomes) {
   for (std::size_t index = 0; index < outlets_.size(); ++index) {
     OutletState& outlet = outlets_[index];
     if (outlet.followed.empty()) continue;
-    has_had_stamps() ? hop_.outlet(index).update_traces() : hop_.outlet(index).update_traces_by_memory();
+    has_had_stamps() ? hop_.outlet(index).update_traces()
+                     : hop_.outlet(index).update_traces_by_memory(hop_.signs().may_reorder);
     const std::size_t known = outcomes.size();
     take_outcomes(now, outlet, outcomes);
     if (outlet.oldest_held() < now - kLongestQueue ||

@@ -7,8 +7,8 @@
 
 namespace tidegate {
 
-// Sets a next hop's sign `dropped_at` when the queue of its route's device has counted a drop, whoever's that
-// was. It has a thread of its own, as the kernel may make such a question wait for other programs.
+// Reads the devices' queues, and sets each next hop's signs `dropped_at` and `may_reorder`. It has a thread
+// of its own, as the kernel may make such a question wait for other programs.
 class DropWatch {
  public:
   static constexpr Duration kGap = 500ms;  // Between its looks.

@@ -53,7 +53,9 @@ class NextHop {
     std::atomic<std::size_t> reported_mtu = kNoMtu;  // From an ICMP error about traffic, for the PathProbe.
     std::atomic<std::size_t> longest = 0;  // Of the datagrams taken since the PathProbe last looked.
 
-    std::atomic<Instant> dropped_at = kLongAgo;  // See DropWatch.
+    // A queue of the route's device, or of one below it, has counted a drop, whoever's that was.
+    std::atomic<Instant> dropped_at = kLongAgo;
+    std::atomic<bool> may_reorder = false;  // Some queue may let a socket's datagrams overtake each other.
     std::atomic<bool> unproved =
         false;  // A datagram was billed without a stamp, since the watch last looked.
   };

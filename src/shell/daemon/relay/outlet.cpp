@@ -99,16 +99,16 @@ void Outlet::update_traces() {
   }
 }
 
-void Outlet::update_traces_by_memory() {
+void Outlet::update_traces_by_memory(bool may_reorder) {
   const std::scoped_lock lock(mutex_);
   const Instant now = local_now();
   const std::uint64_t sent = sent_memory_;
   const std::size_t held = held_memory();
   if (!read_reports()) return;
   for (const std::shared_ptr<Trace>& trace : traces_) {
-    if (!is_settled(trace) && trace->sent_at.load() < now &&
-        trace->memory_before + trace->memory_passed + held < sent)
-      trace->fate = Trace::Fate::kVanished;
+    const bool is_freed = may_reorder ? held < least_kernel_memory_of(trace->size)
+                                      : trace->memory_before + trace->memory_passed + held < sent;
+    if (!is_settled(trace) && trace->sent_at.load() < now && is_freed) trace->fate = Trace::Fate::kVanished;
   }
   std::erase_if(traces_, is_settled);
 }

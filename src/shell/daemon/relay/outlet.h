@@ -73,7 +73,8 @@ class Outlet {
 
   // For a link that gives no stamps. Takes the kernel to free datagrams in order, but for those whose number
   // has come back, and marks as vanished those that the memory which it still holds is too small to include.
-  void update_traces_by_memory();
+  // If a queue `may_reorder`, that memory may be any datagram's.
+  void update_traces_by_memory(bool may_reorder);
 
   // Whether a stamp of any kind has come since the last call. It never waits for another thread.
   [[nodiscard]] bool take_stamped();
