@@ -38,9 +38,18 @@ The tests are `Reserves.ANewOwner*`, which was an expected failure, and `Reserve
 At first a notice was repeated only with its cap's next plan. On real processes, killing and starting each allocator in turn then lost it: 107.5%. It is now repeated four times a second, and those steps hold.
 Heartbeats would have reached every allocator without a new message, but have no room for thousands of caps.
 
-**What is left.** A silent server may be dead, and a reserve for ever would break the floor for ever. So it ends 10 s after the lease. A longer stall, such as only a shaper is likely to make, still passes the cap once: `Reserves.KnownIssue*`.
-The others have the same messages whether that server is dead or stalled. If it is dead they owe 90%, so no design covers a backlog of over 11%, and the case above has 10 to 12%.
-Nor is a queue covered that its server never reported, whose owner died within about 30 ms of the report, or that outlasts a restart of every allocator. The tester of the record (a model) showed the last on real processes, with a second of 109%, and that the known issues lacked it. The allocators keep a lost server's reserve only in their memory, and no fix was tried: `Reserves.KnownIssueOutlastTheirServerAndEveryAllocator`.
+**For longer than 10 s.** A silent server may be dead, and the others then owe 90% for good. They have the same messages if it is stalled. So no design covers a backlog of over 11%, and the case above has 10 to 12%.
+A smaller one can be covered. After 10 s, the owner now keeps what the server had seen waiting, up to 8% of the cap for all such servers together, until the server is heard or removed: `Reserves.OfUpTo8Percent*`. In that story the others then hold 92.1%. With 9% they would have about one point left for every other loss.
+The cost falls only on a server that was lost behind a queue of over 0.25% of a cap's second. Four tests had asked for the whole cap after those 10 s, and now ask for the floor, and for the whole cap once the server is removed.
+
+**A restart of every allocator** forgot a lost server's reserve, which gave a second of 109%. Owners now tell the servers too, every 2 s. Those already pass such notes on to allocators that start, and go by them [in an outage](outage-forgets-a-backlog.md): `Reserves.OutlastTheirServerAndEveryAllocator`.
+A record on the allocators' disks would have needed a new file, and done nothing for an outage.
+
+**What is left.** `Reserves.KnownIssueOfOver9Percent*` has the first of these:
+
+- A backlog of over about 9% passes the cap by the rest, if its server stays silent for over 10 s. A relay can have 12%. To bound it at 8% would cost every queue of 80 to 100 ms its traffic, and does nothing for several servers or a router.
+- A process that has restarted knows nothing of the old one's packets, so their reserve ends after 10 s.
+- No reserve covers what a server never reported, or what no allocator could pass on before all were lost.
 
 **Options that were not built.**
 

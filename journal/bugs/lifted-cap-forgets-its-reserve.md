@@ -1,4 +1,4 @@
-# A cap that is set or deeply cut makes no room for an older backlog (open)
+# A cap that is set or deeply cut makes no room for an older backlog
 
 **Found by** the tester of the fixes to caps (a model).
 
@@ -6,6 +6,9 @@
 
 **Cause.** A server forgets a backlog that is negligible for the present cap, and only its own traffic makes it look again. Packets that pay no cap are not counted by cap at all.
 
-**Test.** `ReservesAndNewCaps.KnownIssueAfterATimeWithoutACap`.
+**Fix.** A server keeps a cap's rates for as long as its queue is stalled, so a later cap finds them. A relay also counts its waiting bytes by slot and direction, whether a cap is enforced or not.
+When a cap is cut or set while the queue is held up, it reserves those bytes, once a packet from before the cut has waited for half a second.
 
-**Not tried.** A server could look again at each cap that changes while its queue is held up. It would have to go by the queued bytes alone, as it no longer has the rates.
+**Tests.** `ReservesAndNewCaps.AfterATimeWithoutACap` and `*OfAQueueThatStalledWhileThereWasNoCap`. On real processes, `test_a_backlog_from_before_its_group_had_a_cap_*` went from 139.7% to at most 101%.
+
+**What is left.** An attached router knows only the whole queue's bytes, which would stop any small cap that is set during a stall. So it makes room only for a cap whose rate it had followed. Nor does any server know which waiting packets are of an address that has since joined the group.

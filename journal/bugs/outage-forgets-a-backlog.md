@@ -14,4 +14,4 @@
 
 **Not built.** Pledges could carry it, but a proof may lack that server's pledge, and the outage policy needs none.
 
-**What is left.** A server that dies or is cut off before the outage tells nobody: `Reserves.KnownIssueAreKeptInAnOutage*`. Peers keep at least 5% of their shares.
+**A server that was lost before the outage** tells nobody, so its owner now does: `Reserves.AreKeptThroughAnOutage*`. Peers keep at least 5% of their shares.

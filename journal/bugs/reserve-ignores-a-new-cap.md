@@ -1,4 +1,4 @@
-# The room for a kernel's backlog did not follow a change of its cap (open if its server is lost)
+# The room for a kernel's backlog did not follow a change of its cap
 
 **Found by** the tester of the latest fixes (a model).
 
@@ -15,4 +15,8 @@ After a restart and a raise to 40 Mbps, the cap got only 80%.
 So that a cut behind a queue that moves stops nothing, the old rates count in full only once a packet has waited for half a second. A cut need not bind sooner.
 
 **Undone.** In `f4b12df6` the owner scaled lost servers' reserves too. That mended the other two cases, but [stopped sound traffic](cut-after-a-restart-starves.md).
-So they remain, for the 10 s after a server is lost: `ReservesAndNewCaps.KnownIssueOfOneThatIsLost` and `Reserves.KnownIssueFollowACut*`.
+
+**For a lost server.** A report now also gives the reserve in bytes, and says whether the queue has held a packet for over 150 ms. The owner divides those bytes by the cap that it has. For a queue that still moved, it does so only if that makes the reserve smaller.
+The tests are `ReservesAndNewCaps.OfAServerThatIsLost` and `Reserves.FollowACut*`. 0.5.0 ignores the new fields, and its reserves stay parts of a cap, so this needs no level.
+
+**What is left.** A queue that stalls only as its server is lost looks like the one above that had emptied. It is part of [the backlog that was never reported](backlog-left-behind.md).

@@ -195,7 +195,20 @@ class Queues(unittest.TestCase):
         self.shape("1gbit", "pfifo limit 1000")
         self.check_cap_through_a_backlog_left_behind(self.set_rate)
 
-    def test_nor_does_one_that_has_cut_its_server_off(self):
+    def test_a_backlog_from_before_its_group_had_a_cap_does_not_pass_that(self):
+        point_at_sink(0, "10.0.10.1")
+        self.start("unlimited")
+        self.shape("8kbit", "pfifo limit 1000")
+        self.offer(2000, 0.2).result()
+        network.tidegate(f"group set {self.group} --cap 10Mbps --wait")
+        self.tunnels = [self.enterContext(made_on("s0", lambda: socket.socket(type=socket.SOCK_DGRAM)))]
+        sending = self.offer(2000, 3.5)
+        time.sleep(2)
+        self.set_rate("1gbit")
+        sending.result()
+        self.assertLessEqual(fullest_second(self.arrivals()), 1010)
+
+    def test_a_backlog_that_has_cut_its_server_off_passes_no_cap(self):
         def set_rate(rate):
             run(f"tc class replace dev eth0 parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
         point_at_sink(0, "10.0.10.1")
@@ -261,14 +274,10 @@ class Queues(unittest.TestCase):
         self.shape("4mbit", "pfifo limit 20")
         self.check_that_losses_are_not_billed()
 
-    def test_known_issue_a_link_without_stamps_hides_prompt_drops_in_a_bridges_port(self):
+    def test_prompt_drops_in_a_bridges_port_without_stamps_are_a_gap(self):
         self.hide_stamps()
         self.start_behind_a_bridge()
-        self.shape("1gbit", "blackhole")
-        self.offer(100, 0.2).result()
-        self.assertEqual(self.arrivals(), [])
-        self.check_bill(self.sent)
-        print("Known issue own-queue-drops-are-billed shows: dropped packets count as forwarded")
+        self.check_that_prompt_drops_are_a_gap()
 
     def test_what_goes_to_a_link_that_has_lost_its_carrier_is_not_billed(self):
         self.start("1Gbps")
@@ -372,7 +381,10 @@ class Queues(unittest.TestCase):
     def test_drops_that_come_with_no_delay_on_a_link_without_stamps_are_a_gap(self):
         self.hide_stamps()
         self.start("1Gbps")
-        time.sleep(3)  # Until the gap of that restart has closed.
+        self.check_that_prompt_drops_are_a_gap()
+
+    def check_that_prompt_drops_are_a_gap(self):
+        time.sleep(3)  # Until the gap of the restart has closed.
         before = self.missing_seconds()
         self.shape("1gbit", "blackhole")
         self.offer(100, 0.2).result()
@@ -415,7 +427,7 @@ class Queues(unittest.TestCase):
         self.offer(500, 0.2).result()
         self.check_bill(len(self.arrivals()))
 
-    def test_known_issue_a_link_without_stamps_hides_a_stalled_queue_that_others_overtake(self):
+    def test_a_class_that_others_overtake_passes_no_cap_where_no_driver_stamps(self):
         self.device = "near"  # No driver lies between two macvlans.
         self.addCleanup(run, "ip link del near", "s1")
         self.addCleanup(run, "ip link del sibling")
@@ -425,10 +437,7 @@ class Queues(unittest.TestCase):
         run("ip address add 10.0.23.1/24 dev sibling")
         run("ip address add 10.0.23.2/24 dev near", "s1")
         self.start("10Mbps", next_hop="10.0.23.1")
-        fullest = self.fullest_second_behind_a_hidden_class_that_others_overtake()
-        self.assertLessEqual(fullest, 1010 + 1000, "no more than the queue can have held")
-        shows = f"shows: {fullest / 10}% of the cap" if fullest > 1010 else "does not show."
-        print("Known issue own-queue-drops-are-billed", shows)
+        self.assertLessEqual(self.fullest_second_behind_a_hidden_class_that_others_overtake(), 1010)
 
     def start_behind_one_dead_gateway_of_two(self):
         self.addCleanup(run, "ip address del 10.0.21.1/32 dev far")

@@ -36,7 +36,22 @@ class Reserves : public SessionStory {
   void move_traffic() { servers[1].packet = std::exchange(servers[0].packet, 0); }
   void stop_repaying() { queue_.repaid = 0; }
   void queue_a_little() { queue_ = {.oldest = now, .seconds = 0.01, .bytes = 1e4}; }
+  void queue_seven_percent() {
+    queue_.bytes = 7e5;
+    watch(1500ms);
+  }
   void empty_queue() { queue_ = {}; }
+
+  // Long after the loss of server 0, the rest have the floor, and the whole cap once it is removed.
+  void expect_the_floor_and_then_all() {
+    EXPECT_GT(slice(1), 0.91);
+    region.servers.erase(region.servers.begin());
+    ++region.roster_version;
+    ASSERT_TRUE(service.set_region(now, region));
+    for (Server& server : servers) server.agent.set_region(now, region);
+    watch(4s);
+    EXPECT_GT(slice(1), 0.98);
+  }
 
   // Its successor has only what was sent to another replica.
   void lose_server_and_allocator(const GroupLimits& limits = kLimits) {
@@ -137,7 +152,7 @@ TEST_P(ReservesAtAnyLevel, OutlastTheServersLeaseButNotForEver) {
   EXPECT_LE(watch(kLongestKernelStall - 100ms), 0.9);
   EXPECT_GT(slice(1), 0.8);
   watch(2500ms);
-  EXPECT_GT(slice(1), 0.98);
+  expect_the_floor_and_then_all();
 }
 
 TEST_F(Reserves, ANewOwnerKnowsOfASilentServersQueue) {
@@ -155,7 +170,7 @@ TEST_F(Reserves, SoDoesOneOnAnotherAllocatorButNotForEver) {
   EXPECT_LE(watch(kLongestKernelStall - 100ms), 0.9);
   EXPECT_GT(slice(1), 0.8);
   watch(2500ms);
-  EXPECT_GT(slice(1), 0.98);
+  expect_the_floor_and_then_all();
 }
 
 TEST_F(Reserves, NoneIsHandedOnOnceTheQueueHasEmptied) {
@@ -273,7 +288,7 @@ TEST_F(Reserves, ReachARestartedAllocatorFromOneThatWasNotTheOwner) {
   lose_server_and_allocator();
   EXPECT_LE(watch(8s), 0.9);
   watch(4s);
-  EXPECT_GT(slice(1), 0.98);
+  expect_the_floor_and_then_all();
 }
 
 TEST_F(Reserves, HearsayOfAQueueThatHasEmptiedCostsNothingOnceItsServerHasGreeted) {
@@ -306,41 +321,69 @@ TEST_F(Reserves, AreNotKeptAliveByEchoesOnASlowPath) {
   for (const ReserveNotes& replica : replicas) EXPECT_TRUE(replica.of(now, Shard{{.count = 1}}).empty());
 }
 
-TEST_F(Reserves, KnownIssueFollowACutThatTheirLastOwnerNeverSaw) {
+TEST_F(Reserves, FollowACutThatTheirLastOwnerNeverSaw) {
   GroupLimits halved = kLimits;
   halved.caps.fill(Rate{40'000'000});
   servers[1].policer.gates().set_limits(now, 1, halved);
   lose_server_and_allocator(halved);
-  const double most = watch(3s);
-  EXPECT_LE(most, 0.9);
-  known_issue::fails("reserve-ignores-a-new-cap", [&] { EXPECT_LE(most, 0.8); });
+  EXPECT_LE(watch(3s), 0.8);
 }
 
-TEST_F(Reserves, KnownIssueAreKeptInAnOutageThatFollowsTheLossOfTheirServer) {
+TEST_F(Reserves, AreKeptThroughAnOutageThatFollowsTheLossOfTheirServer) {
   lose_lease();
   PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
   for (const wire::ReserveNotice& notice : peers_notices_) peer.receive(now, notice);
-  peer.follow(now, region, false);
-  const auto shared = servers[1].policer.gates().find(kCap)->allowance.cap().bits_per_second;
-  EXPECT_LE(shared, 80'000'000);  // So the cap is passed by no more than the backlog.
-  known_issue::fails("outage-forgets-a-backlog", [&] { EXPECT_LE(shared, 72'000'000); });
+  const auto shared_after = [&](Duration span) {
+    for (const Instant end = now + span; now < end; now += 100ms) peer.follow(now, region, false);
+    return servers[1].policer.gates().find(kCap)->allowance.cap().bits_per_second;
+  };
+  EXPECT_LE(shared_after(1s), 72'000'000);
+  EXPECT_NEAR(shared_after(1min), 0.92 * 80e6, 1e4);
 }
 
-TEST_F(Reserves, KnownIssueOutlastTheirServerAndEveryAllocator) {
+TEST_F(Reserves, OutlastTheirServerAndEveryAllocator) {
+  lose_lease();
+  PeerReserves peer(server_id(1), servers[1].policer.gates(), *this);
+  for (const wire::ReserveNotice& notice : peers_notices_) peer.receive(now, notice);
   notices_.clear();
+  peer.follow(now, region, false);
+  servers[0].packet = servers[1].packet;  // For the next step to move.
   lose_server_and_allocator();
-  const double most = watch(3s);
-  EXPECT_LE(most, 1);  // So the cap is passed by no more than the backlog.
-  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(most, 0.9); });
+  EXPECT_LE(watch(3s), 0.9);
 }
 
-TEST_F(Reserves, KnownIssueLastAsLongAsTheQueueOfASilentServer) {
-  cut_off(0);
-  move_traffic();
-  watch(kLeaseLength + 10ms);
-  prove_silent(0);
-  EXPECT_LE(watch(kLongestKernelStall - 1s), 0.9);
-  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(watch(4s), 0.9); });
+TEST_F(Reserves, OfUpTo8PercentLastUntilTheirServerIsHeard) {
+  queue_seven_percent();
+  lose_lease();
+  for (int owner = 0; owner < 2; ++owner) {
+    EXPECT_LE(watch(20s), 0.93);
+    EXPECT_GT(slice(1), 0.91);
+    new_owner();
+    watch(kLeaseLength + 10ms);
+    prove_lapsed(0);
+    prove_silent(0);
+  }
+  restart_server();
+  watch(4s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+TEST_F(Reserves, OfALostServerEndWithItsGroup) {
+  lose_lease();
+  GroupLimits next_group = kLimits;
+  ++next_group.serial;
+  service.set_limits(now, 1, next_group);
+  watch(13s);
+  EXPECT_GT(slice(1), 0.98);
+}
+
+// The server may be dead, and then the others are owed 90%.
+TEST_F(Reserves, KnownIssueOfOver9PercentLastAsLongAsTheQueueOfASilentServer) {
+  lose_lease();
+  watch(kLongestKernelStall);
+  const double most = watch(4s);
+  EXPECT_LE(most, 0.925);
+  known_issue::fails("backlog-left-behind", [&] { EXPECT_LE(most, 0.91); });
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // A reserve stands for bytes in a kernel's queue, whatever becomes of their cap.
 #include "session/session_story.h"
-#include "support/known_issue.h"
 
 namespace tidegate {
 namespace {
@@ -65,15 +64,14 @@ TEST_F(ReservesAndNewCaps, OfAServerThatIsInTouch) {
   expect_reserve_to_follow_the_cap();
 }
 
-TEST_F(ReservesAndNewCaps, KnownIssueOfOneThatIsLost) {
+TEST_F(ReservesAndNewCaps, OfAServerThatIsLost) {
   lose_server();
-  set_cap(Rate{20'000'000});
-  EXPECT_LE(slice(1), 0.9);
-  known_issue::fails("reserve-ignores-a-new-cap", [&] { EXPECT_LE(slice(1), 0.6); });
+  expect_reserve_to_follow_the_cap();
 }
 
 TEST_F(ReservesAndNewCaps, ACutStopsNoTrafficAfterAServerWhoseQueueMovedIsLost) {
   queue_moves_ = true;
+  watch(200ms);
   lose_server();
   servers[1].packet = 1500;
   set_cap(Rate{8'000'000});
@@ -83,14 +81,29 @@ TEST_F(ReservesAndNewCaps, ACutStopsNoTrafficAfterAServerWhoseQueueMovedIsLost) 
   EXPECT_GT(gate.forwarded_bytes - before, 0.8 * 2e6);
 }
 
-TEST_F(ReservesAndNewCaps, KnownIssueAfterATimeWithoutACap) {
+TEST_F(ReservesAndNewCaps, AfterATimeWithoutACap) {
   move_traffic();
   set_cap(kUnlimited);
   watch(2s);
   set_cap(kLimits.caps[0]);
   watch(2s);
-  EXPECT_LE(slice(1), 1.01);
-  known_issue::fails("lifted-cap-forgets-its-reserve", [&] { EXPECT_LE(slice(1), 0.9); });
+  EXPECT_LE(slice(1), 0.9);
+}
+
+TEST_F(ReservesAndNewCaps, OfAQueueThatStalledWhileThereWasNoCap) {
+  queue_ = {};
+  set_cap(kUnlimited);
+  move_traffic();
+  watch(1s);
+  queue_ = {.oldest = now, .own_bytes = 1e6};
+  watch(1s);
+  set_cap(kLimits.caps[0]);
+  watch(2s);
+  EXPECT_LE(slice(1), 0.9);
+  EXPECT_GT(slice(1), 0.85);
+  queue_ = {};
+  watch(3s);
+  EXPECT_GT(slice(1), 0.98);
 }
 
 TEST_F(ReservesAndNewCaps, AfterABlock) {

@@ -12,6 +12,8 @@ void Account::set_limits(const GroupLimits& limits) {
   if (cap_.rate == kUnlimited || cap_.rate == kBlocked) cap_.rate = {};
   cap_.price = Price(cap_.rate);
   mode_ = limits.mode;
+  if (const auto last = std::exchange(serial_, limits.serial); last != 0 && last != serial_)
+    reserves_.keep_none_for_good();
   touch();
 }
 

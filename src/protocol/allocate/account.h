@@ -117,6 +117,7 @@ class Account {
 
   CapState cap_;
   Mode mode_ = Mode::kStrict;
+  std::uint64_t serial_ = 0;  // Of its group.
   FleetView& fleet_;
   Ledger ledger_;
   Pool pool_;

@@ -10,7 +10,7 @@ namespace tidegate {
 void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   has_news_ = false;
   cap_.planned_at = now;
-  const Share reserve = reserves_.update(now, fleet_);
+  const Share reserve = reserves_.update(now, fleet_, cap_.bytes_a_second());
   ledger_.set_reserve(now, mode_ == Mode::kLoose ? 0 : reserve);
   pool_.update_demand(now);
   defaults_.prepare(now, claims_, fleet_);
@@ -35,7 +35,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
 
 void Account::inherit(Instant now, const KeptReserve& kept) {
   reserves_.orphan(now, kept.server, fleet_.servers[kept.server]);  // That of another of its processes.
-  report(now, kept.server, {.reserve = {kept.share, kept.share, kept.process}});
+  report(now, kept.server, {.reserve = {kept.share, kept.share, kept.process, kept.bytes}});
 }
 
 Instant Account::next_plan(Instant now) const {

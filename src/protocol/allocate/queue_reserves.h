@@ -3,6 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <optional>
+#include <span>
 #include <tuple>
 #include <utility>
 #include <vector>
@@ -15,18 +17,37 @@ namespace tidegate {
 // a neighbour that does not answer after 3 s, and most drivers reset a card that has sent nothing for 5 s.
 inline constexpr Duration kLongestKernelStall = 10s;
 
+// A shaper can hold packets for longer. But that server may be dead, and the floor is owed for good. So only
+// this much of a cap is kept from then on, until the server is heard or removed.
+inline constexpr Share kMostKeptForGood = to_share(0.08);
+
+// A smaller reserve is neither kept for good nor told to the whole roster. A few fit in the promised 1%.
+inline constexpr Share kSmallReserve = kWholeCap / 400;
+
 // What an owner is to keep unused of a cap if it does not hear from that server.
 struct KeptReserve {
   using Key = std::tuple<CapId, ServerIndex, ProcessMark>;
 
   CapId cap = 0;
   ServerIndex server = 0;
-  Share share = 0;
+  Share share = 0;  // Of the cap as its server knew it.
   Instant until = kLongAgo;
   ProcessMark process = 0;
   bool is_orphan = false;  // Its process is out of touch, so `until` no longer moves.
+  QueuedBytes bytes;
 
   [[nodiscard]] Key key() const { return {cap, server, process}; }
+
+  // Of a cap of so many bytes a second, or 0 for none. A cut enlarges it only for a queue that had stalled,
+  // as that can take the whole cap.
+  [[nodiscard]] Share share_of(double cap_bytes, Instant now) const {
+    const auto part = [&](double amount) {
+      return cap_bytes > 0 ? to_share(std::min(1.0, amount / cap_bytes)) : share;
+    };
+    if (now > until) return bytes.seen > 0 ? std::min(part(bytes.seen), kMostKeptForGood) : 0;
+    if (bytes.most == 0) return share;
+    return bytes.is_stalled ? part(bytes.most) : std::min(share, part(bytes.most));
+  }
 };
 
 // What the servers have asked the owner to keep unused of one cap.
@@ -44,13 +65,18 @@ class QueueReserves {
   // The server's process may have ended, and its packets outlive it. Its next one knows nothing of them, so
   // only word from the same process ends an orphan early.
   void orphan(Instant now, ServerIndex server, const ServerView& view) {
-    const auto last = by_server_.extract(server);
-    if (!last) return;
-    const QueueReserve& its = last.mapped();
-    adopt({.server = server, .share = its.if_silent, .until = end_of(now, view), .process = its.process});
+    if (const auto last = by_server_.extract(server)) adopt(if_silent(now, server, view, last.mapped()));
   }
 
-  void adopt(const KeptReserve& orphan) { orphans_.try_emplace({orphan.server, orphan.process}, orphan); }
+  void adopt(const KeptReserve& orphan) {
+    orphans_.try_emplace({orphan.server, orphan.process}, orphan).first->second.is_orphan = true;
+  }
+
+  // The cap's slot has gone to another group.
+  void keep_none_for_good() {
+    for (auto& [whose, orphan] : orphans_) orphan.bytes.seen = 0;
+    for (auto& [server, reserve] : by_server_) reserve.bytes.seen = 0;
+  }
 
   [[nodiscard]] QueueReserve of(ServerIndex server) const {
     const auto found = by_server_.find(server);
@@ -59,23 +85,36 @@ class QueueReserves {
 
   [[nodiscard]] bool empty() const { return by_server_.empty() && orphans_.empty(); }
 
-  // Forgets the servers that have long been gone, and returns the sum for the others.
-  [[nodiscard]] Share update(Instant now, const FleetView& fleet) {
+  // Forgets those that are over, and returns the sum of the others.
+  [[nodiscard]] Share update(Instant now, const FleetView& fleet, double cap_bytes) {
     std::int64_t sum = 0;
-    absl::erase_if(orphans_, [&](const auto& entry) {
-      const KeptReserve& orphan = entry.second;
-      const bool is_back =
-          fleet.servers.size() > orphan.server && fleet.servers[orphan.server].process == orphan.process;
-      if (is_back) ended_.push_back(entry.first);
-      return is_back || now > orphan.until;
-    });
-    for (const auto& [whose, orphan] : orphans_) sum += orphan.share;
     absl::erase_if(by_server_, [&](const auto& entry) {
       const ServerView& server = fleet.servers[entry.first];
-      if (now > end_of(now, server)) return true;
-      sum += server.reach == Reach::kSilent || server.lapsed ? entry.second.if_silent : entry.second.now;
+      const KeptReserve kept = if_silent(now, entry.first, server, entry.second);
+      if (server.gone) {
+        adopt(kept);
+      } else {
+        sum += server.reach == Reach::kSilent || server.lapsed ? kept.share_of(cap_bytes, now)
+                                                               : entry.second.now;
+      }
+      return server.gone;
+    });
+    std::int64_t for_good = 0;
+    absl::erase_if(orphans_, [&](const auto& entry) {
+      const KeptReserve& orphan = entry.second;
+      const Share share = orphan.share_of(cap_bytes, now);
+      const std::optional<ProcessMark> heard =
+          fleet.servers.size() > orphan.server ? fleet.servers[orphan.server].process : std::nullopt;
+      const bool is_old = now > orphan.until;
+      if (heard == orphan.process || (is_old && (heard || share <= kSmallReserve ||
+                                                 std::ranges::count(fleet.roster, orphan.server) == 0))) {
+        ended_.push_back(entry.first);
+        return true;
+      }
+      (is_old ? for_good : sum) += share;
       return false;
     });
+    sum += std::min<std::int64_t>(for_good, kMostKeptForGood);
     return static_cast<Share>(std::min<std::int64_t>(sum, kLedgerLimit));
   }
 
@@ -84,19 +123,23 @@ class QueueReserves {
   void list(Instant now, CapId cap, const FleetView& fleet, std::vector<KeptReserve>& kept) {
     for (const auto& [server, process] : std::exchange(ended_, {}))
       kept.push_back({cap, server, 0, now, process});
-    for (const auto& [whose, orphan] : orphans_)
-      kept.push_back({cap, orphan.server, orphan.share, orphan.until, orphan.process, true});
-    for (const auto& [server, reserve] : by_server_) {
-      const ServerView& view = fleet.servers[server];
-      kept.push_back({cap, server, reserve.if_silent, end_of(now, view), reserve.process, view.gone});
-    }
+    const std::size_t first = kept.size();
+    for (const auto& [whose, orphan] : orphans_) kept.push_back(orphan);
+    for (const auto& [server, reserve] : by_server_)
+      kept.push_back(if_silent(now, server, fleet.servers[server], reserve));
+    for (KeptReserve& one : std::span(kept).subspan(first)) one.cap = cap;
   }
 
  private:
   using Whose = std::pair<ServerIndex, ProcessMark>;
 
-  [[nodiscard]] static Instant end_of(Instant now, const ServerView& server) {
-    return (server.gone ? server.lease_ended_by : now) + kLongestKernelStall;
+  [[nodiscard]] static KeptReserve if_silent(Instant now, ServerIndex server, const ServerView& view,
+                                             const QueueReserve& reserve) {
+    return {.server = server,
+            .share = reserve.if_silent,
+            .until = (view.gone ? view.lease_ended_by : now) + kLongestKernelStall,
+            .process = reserve.process,
+            .bytes = reserve.bytes};
   }
 
   absl::btree_map<Whose, KeptReserve> orphans_;

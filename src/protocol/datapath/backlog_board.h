@@ -14,7 +14,8 @@ class BacklogBoard {
  public:
   // `caps` are those of the packet's that are enforced.
   void add(const Charge& charge, const BacklogDebt::Caps& caps, std::int64_t bytes) {
-    for (const GroupId slot : {charge.source, charge.destination}) by_slot_[slot].add(bytes);
+    charged_[cap_id(charge.source, Direction::kEgress)].add(bytes);
+    charged_[cap_id(charge.destination, Direction::kIngress)].add(bytes);
     for (const BacklogDebt::Cap& cap : caps) bytes_[cap.id % bytes_.size()].add(bytes);
   }
   void set_oldest(Instant sent_at) { oldest_.update(sent_at); }
@@ -22,8 +23,13 @@ class BacklogBoard {
   // Some caps share a count.
   [[nodiscard]] std::int64_t bytes(CapId cap) const { return bytes_[cap % bytes_.size()].get(); }
 
-  // Whether a packet that is charged to the slot has yet to be counted.
-  [[nodiscard]] bool has_any(GroupId slot) const { return by_slot_[slot].get() != 0; }
+  // Of the packets that are charged to the slot itself, and not to one of its ceilings.
+  [[nodiscard]] std::int64_t charged(GroupId slot, Direction direction) const {
+    return charged_[cap_id(slot, direction)].get();
+  }
+  [[nodiscard]] bool has_any(GroupId slot) const {
+    return charged(slot, Direction::kEgress) != 0 || charged(slot, Direction::kIngress) != 0;
+  }
 
   // kNever unless a packet has waited for longer than a working link takes.
   [[nodiscard]] Instant oldest() const { return oldest_.get(); }
@@ -31,7 +37,7 @@ class BacklogBoard {
  private:
   alignas(64) Published<Instant> oldest_{kNever};
   alignas(64) std::array<Published<std::int64_t>, 4096> bytes_{};
-  CapArray<Published<std::int64_t>> by_slot_;
+  CapArray<Published<std::int64_t>> charged_;
 };
 
 }  // namespace tidegate

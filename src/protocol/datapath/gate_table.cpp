@@ -46,6 +46,8 @@ void GateTable::set_limits(Instant now, GroupId group, const GroupLimits& limits
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     // Workers report no demand for a blocked cap, so it may have drops but no gate.
     if (limits_[group].cap(direction) == kBlocked) look_for_drops(now, cap_id(group, direction));
+    if (limits.cap(direction) < limits_[group].cap(direction) || (limits_[group].shadow && !limits.shadow))
+      queued_.note_cut(now, cap_id(group, direction));
     Gate* const gate = find(cap_id(group, direction));
     if (gate == nullptr) continue;
     if (lanes_ != nullptr) lanes_->gather(*gate);

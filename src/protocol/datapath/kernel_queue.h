@@ -21,6 +21,14 @@ struct KernelQueue {
     std::uint64_t forwarded;
   };
   std::optional<Counts> counts;
+
+  // Exactly what waits of the cap, whether that was enforced or not. Zero if unknown, or unless is_stalled().
+  double own_bytes = 0;
+
+  [[nodiscard]] bool is_stalled(Instant now) const { return oldest < now - kStalledAfter; }
+
+  // Longer than a relay lets a queue grow that still moves.
+  static constexpr Duration kStalledAfter = 150ms;
 };
 
 }  // namespace tidegate

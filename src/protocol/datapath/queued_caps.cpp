@@ -42,11 +42,12 @@ constexpr double kUnreportedSeconds = 0.05;
 }  // namespace
 
 void QueuedCaps::Entry::follow_cap(Rate cap) {
+  cap_bytes = std::max(1.0, bytes_per_second(kWholeCap, cap));
   const double ratio = rates_cap.change_to(cap);
   for (double& rate : rates) rate *= ratio;
 }
 
-void QueuedCaps::Entry::follow_feed(const KernelQueue& queue, double cap_bytes) {
+void QueuedCaps::Entry::follow_feed(const KernelQueue& queue) {
   const std::optional<KernelQueue::Counts> before = std::exchange(counts, queue.counts);
   if (!counts || !before) {
     feed = counts ? 0 : 1;
@@ -57,7 +58,7 @@ void QueuedCaps::Entry::follow_feed(const KernelQueue& queue, double cap_bytes) 
   feed = std::min(1.0, feed + surprise / (forwarded + kFeedMemory * cap_bytes));
 }
 
-void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes) {
+void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queue) {
   if (rates_from < queue.oldest) {
     rates = {0, rates[0]};
     rates_from = now;
@@ -65,12 +66,21 @@ void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queu
   drops |= queue.drops;
   rates[0] = std::max(rates[0], rate);
   // Packets from before a cut may come faster than the cap. It need not bind those that leave soon.
+  const bool is_old = queue.oldest < now - kWindow / 2;
   const double fastest = std::ranges::max(rates);
-  const double highest = queue.oldest < now - kWindow / 2 ? fastest : std::min(fastest, 1.0);
+  const double highest = is_old ? fastest : std::min(fastest, 1.0);
+  // Their rate may never have been measured, and the packet path may know of no debt for them.
+  const double before_cut = is_old && queue.oldest < cut_at ? queue.own_bytes / cap_bytes : 0;
   const double backlog = std::min(queue.bytes / cap_bytes, queue.seconds * highest);
   peaks[0] = {.rate = std::max(peaks[0].rate, highest),
-              .backlog = std::max(peaks[0].backlog, backlog),
-              .never_repaid = std::max(peaks[0].never_repaid, backlog * (1 - queue.repaid))};
+              .backlog = std::max({peaks[0].backlog, backlog, before_cut}),
+              .never_repaid = std::max({peaks[0].never_repaid, backlog * (1 - queue.repaid), before_cut})};
+  is_stalled = queue.is_stalled(now);
+}
+
+// If the cap is cut, or the queue goes on holding what it had at a cut.
+bool QueuedCaps::Entry::may_matter_later(const KernelQueue& queue) const {
+  return is_stalled ? std::ranges::max(rates) > 0 || queue.own_bytes > 0 : queue.oldest < cut_at;
 }
 
 // The slice must have the backlog to spare, even once the owner has cut the reserve out of it.
@@ -89,8 +99,11 @@ QueueReserve QueuedCaps::Entry::reserve(double rate, double margin, Share neglig
   const auto share_of = [&](double part) { return to_share(std::min(1.0, margin * part)); };
   const double gone = std::max(0.0, 1 - rate / std::ranges::max(peaks, {}, &Peak::rate).rate);
   const double never_repaid = std::ranges::max(peaks, {}, &Peak::never_repaid).never_repaid;
+  const double most = backlog + kUnreportedSeconds * rate;
+  const auto bytes_of = [&](double part) { return static_cast<float>(margin * part * cap_bytes); };
   return {.now = share_of(std::lerp(never_repaid, backlog, gone)),
-          .if_silent = share_of(backlog + kUnreportedSeconds * rate)};
+          .if_silent = share_of(most),
+          .bytes = {bytes_of(most), bytes_of(backlog), is_stalled}};
 }
 
 void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
@@ -105,15 +118,14 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
   absl::erase_if(entries_, [&](auto& item) {
     auto& [cap, entry] = item;
     const KernelQueue queue = is_held_up ? queue_of(cap) : KernelQueue{};
-    const double cap_bytes = std::max(1.0, bytes_per_second(kWholeCap, gates.rate_of(cap)));
     entry.follow_cap(gates.rate_of(cap));
-    entry.follow_feed(queue, cap_bytes);
+    entry.follow_feed(queue);
     const double rate = entry.feed * passing_rate(now, gates.find(cap), entry.told.now);
     if (step_is_over) {
       std::shift_right(entry.peaks.begin(), entry.peaks.end(), 1);
       entry.peaks[0] = {};
     }
-    entry.follow(now, rate, queue, cap_bytes);
+    entry.follow(now, rate, queue);
     entry.use_room(spare_rate(gates, gates.find(cap)));
 
     const QueueReserve needed = entry.reserve(rate, 1, negligible_);
@@ -122,9 +134,11 @@ void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
     const auto is_off = [&](Share told, Share need) {
       return need > told + negligible_ || (step_is_over && kMargin * kMargin * need < told);
     };
-    entry.has_news = is_off(entry.told.now, needed.now) || is_off(entry.told.if_silent, needed.if_silent);
+    entry.has_news = is_off(entry.told.now, needed.now) || is_off(entry.told.if_silent, needed.if_silent) ||
+                     entry.told.bytes.is_stalled != needed.bytes.is_stalled;
     if (entry.has_news) has_news(cap);
-    return step_is_over && needed == QueueReserve{} && entry.told == QueueReserve{};
+    return step_is_over && needed == QueueReserve{} && entry.told == QueueReserve{} &&
+           !entry.may_matter_later(queue);
   });
 }
 

@@ -22,6 +22,11 @@ class QueuedCaps {
     if (is_held_up_ && !is_quiet(gate)) entries_.try_emplace(gate.cap);
   }
 
+  // A backlog that was too small to follow, or paid no cap, may matter now.
+  void note_cut(Instant now, CapId cap) {
+    if (is_held_up_) entries_[cap].cut_at = now;
+  }
+
   // Call it every few milliseconds. It calls `has_news` for each cap whose report is out of date.
   void follow(Instant now, const GateTable& gates, bool is_held_up,
               absl::FunctionRef<KernelQueue(CapId)> queue_of, absl::FunctionRef<void(CapId)> has_news);
@@ -57,14 +62,18 @@ class QueuedCaps {
     std::array<Peak, kSteps + 1> peaks{};  // Of this step, and of the last second's.
     double feed = 1;                       // The part of the cap's traffic that goes into the queue.
     std::optional<KernelQueue::Counts> counts;
+    Instant cut_at = kLongAgo;
+    double cap_bytes = 0;  // In a second.
+    bool is_stalled = false;
     QueueReserve told;
     bool has_news = false;
     bool drops = false;     // See KernelQueue. The debt outlasts the queue.
     bool has_room = false;  // The owner is to keep all of the backlog unused, which the slice can spare.
 
     void follow_cap(Rate cap);
-    void follow_feed(const KernelQueue& queue, double cap_bytes);
-    void follow(Instant now, double rate, const KernelQueue& queue, double cap_bytes);
+    void follow_feed(const KernelQueue& queue);
+    void follow(Instant now, double rate, const KernelQueue& queue);
+    [[nodiscard]] bool may_matter_later(const KernelQueue& queue) const;
     void use_room(double spare);
     [[nodiscard]] QueueReserve reserve(double rate, double margin, Share negligible) const;
   };

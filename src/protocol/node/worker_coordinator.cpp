@@ -86,6 +86,12 @@ void WorkerCoordinator::follow_kernel_queue(Instant now) {
     KernelQueue queue = all;
     for (const auto& worker : workers_)
       queue.bytes += kPace * static_cast<double>(worker->backlog_.bytes(cap));
+    const auto add_own_bytes = [&](GroupId part) {
+      for (const auto& worker : workers_)
+        queue.own_bytes += static_cast<double>(worker->backlog_.charged(part, direction_of(cap)));
+      return false;
+    };
+    if (all.is_stalled(now)) std::ignore = usage_.any_part(group_of(cap), add_own_bytes);
     return queue;
   });
 }

@@ -19,11 +19,21 @@ inline constexpr std::size_t kMostCaps = 4;
 // Tells a server's processes apart. Zero for one that has never had a backlog, and for those of 0.4.0.
 using ProcessMark = std::uint32_t;
 
+// What a reserve stands for, so that it can follow the cap once its server is lost. All zero from 0.5.0.
+struct QueuedBytes {
+  float most = 0;  // With what the queue may take in before the next report.
+  float seen = 0;
+  bool is_stalled = false;  // Otherwise the queue moves, and has probably emptied soon after such a loss.
+
+  bool operator==(const QueuedBytes&) const = default;
+};
+
 // What the owner is to keep unused of a cap, because its packets wait in a server's kernel. See QueuedCaps.
 struct QueueReserve {
   Share now = 0;
   Share if_silent = 0;
   ProcessMark process = 0;  // Zero if the shares are.
+  QueuedBytes bytes;        // For `if_silent`.
 
   bool operator==(const QueueReserve&) const = default;
 };

@@ -96,6 +96,7 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_reserve(report.reserve.now);
   out.set_reserve_if_silent(report.reserve.if_silent);
   out.set_process(report.reserve.process);
+  write_queued_bytes(report.reserve.bytes, out);
   if (report.demand.rate <= 0) return;
   out.set_rate(static_cast<float>(report.demand.rate));
   out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
@@ -153,16 +154,17 @@ AddressList read(const wire::AddressRates& in) {
 }
 
 Report read(const wire::SliceReport& in) {
-  return {in.cap(),
-          {within(in.rate(), 0, kHighestRate),
-           std::max<double>(1, in.lump()),
-           std::max<double>(1, in.lump()),
-           std::min(1.0, in.noise_thousandths() / 1000.0),
-           {},
-           within(in.limit(), 0, kHighestRate),
-           in.pays_other_caps()},
-          static_cast<FairnessVersion>(in.fairness()),
-          {held_share(in.reserve()), held_share(in.reserve_if_silent()), in.process()}};
+  return {
+      in.cap(),
+      {within(in.rate(), 0, kHighestRate),
+       std::max<double>(1, in.lump()),
+       std::max<double>(1, in.lump()),
+       std::min(1.0, in.noise_thousandths() / 1000.0),
+       {},
+       within(in.limit(), 0, kHighestRate),
+       in.pays_other_caps()},
+      static_cast<FairnessVersion>(in.fairness()),
+      {held_share(in.reserve()), held_share(in.reserve_if_silent()), in.process(), read_queued_bytes(in)}};
 }
 
 Holding read(Instant now, const wire::SliceHolding& in) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <cmath>
 
 #include <optional>
 
@@ -12,6 +13,18 @@
 // within its range, or left out. Errors fall on the safe side: the server takes a doubtful share to be
 // smaller, and the owner takes it to be larger.
 namespace tidegate {
+
+// Reports and notices of reserves have the same fields for these.
+void write_queued_bytes(const QueuedBytes& bytes, auto& out) {
+  out.set_most_bytes(bytes.most);
+  out.set_seen_bytes(bytes.seen);
+  out.set_is_stalled(bytes.is_stalled);
+}
+
+[[nodiscard]] QueuedBytes read_queued_bytes(const auto& in) {
+  const auto amount = [](float bytes) { return bytes > 0 && std::isfinite(bytes) ? bytes : 0; };
+  return {amount(in.most_bytes()), amount(in.seen_bytes()), in.is_stalled()};
+}
 
 // The most bytes that one entry takes. Asks, answers, receipts and lists of addresses have their own sizes.
 inline constexpr std::size_t kEntryBytes = 96;

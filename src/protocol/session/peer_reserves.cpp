@@ -5,20 +5,22 @@
 #include <vector>
 
 namespace tidegate {
-namespace {
-
-constexpr Share kLeastTold = kWholeCap / 400;  // Each notice goes to the whole roster.
-
-}  // namespace
 
 void PeerReserves::follow(Instant now, const Region& region, bool is_leased) {
   tell(now, region, is_leased);
   GateTable::KeptBack parts;
   if (!is_leased) {
-    // The server that has the backlog may be using all its own share.
+    notes_.prolong(now);
+    // The server that has the backlog may be using all its own share, unless it has long been lost.
     const double servers = std::max(2.0, static_cast<double>(region.servers.size()));
-    for (const KeptReserve& kept : notes_.of(now, Shard{{.count = 1}}))
-      parts[kept.cap] += kept.server == self_.index ? 0 : to_fraction(kept.share) * servers / (servers - 1);
+    std::map<CapId, Share> for_good;
+    for (const KeptReserve& kept : notes_.of(now, Shard{{.count = 1}})) {
+      if (kept.server == self_.index) continue;
+      const Share share = kept.share_of(bytes_per_second(kWholeCap, gates_.rate_of(kept.cap)), now);
+      if (now <= kept.until) parts[kept.cap] += to_fraction(share) * servers / (servers - 1);
+      if (now > kept.until) for_good[kept.cap] = std::min(for_good[kept.cap] + share, kMostKeptForGood);
+    }
+    for (const auto& [cap, share] : for_good) parts[cap] += to_fraction(share);
   }
   gates_.keep_back(now, std::move(parts));
 }
@@ -27,7 +29,7 @@ void PeerReserves::tell(Instant now, const Region& region, bool is_leased) {
   for (auto& [cap, share] : told_) share = 0;
   if (!is_leased) {
     gates_.queued().for_each_reserve(now, gates_, [&](CapId cap, Share share) {
-      if (share > kLeastTold) told_[cap] = share;
+      if (share > kSmallReserve) told_[cap] = share;
     });
   }
   std::vector<KeptReserve> own;
