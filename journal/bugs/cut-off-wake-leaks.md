@@ -110,3 +110,19 @@ The floor cannot give way to the doubt either, since 2 owes it for ever. To meet
 - The size of the excess. Its T does not explain the further 400 ms of grace.
 - A peer on a slow path that keeps failing, or the other open cases in which something could tell the server.
 - Traffic that is blocked, or has no cap.
+
+## Tried: no grace, and the host's clock
+
+**No grace** was built, by ending the ladder's grace with the lease. Each figure is the range of three new simulated seeds. The wake is that of `ScriptedWakeKnownIssue.AServerThatNobodyCanReach*`. The losses are of traffic at a quarter of its cap, spread over all servers, as the time that it would take to send them.
+
+| servers | fullest second of the wake | without grace | lost as an outage begins | lost when all allocators stall for 0.5 s |
+| --- | --- | --- | --- | --- |
+| 4 | 119.8 to 121.9% | 109.9 to 111.9% | 238 to 256 ms | 181 to 190 ms |
+| 24 | 108.8 to 110.4% | 107.1 to 108.7% | 268 to 284 ms | 160 to 166 ms |
+| 96 | 104.0 to 106.0% | 103.6 to 105.6% | 270 to 279 ms | 165 to 169 ms |
+
+With the grace, those losses are 0 and at most 5 ms. The grace adds 0.4 s of cap ÷ N to the leak, which is 0.4% on 96 servers, and no case falls to 101% without it. Every customer would pay a quarter of a second of traffic at each outage for that. It was not kept.
+
+**The host's clock** (`ptp_kvm`) would show the pause on KVM, if it were read before each send. The guest that was at hand has no such device, so it was not built. Each reading is a system call and an exit from the guest.
+A bare exit (`cpuid`, 200,000 times, three runs) took 9.9 to 10.9 µs there, where a whole datagram costs [under 1 to 2.6 µs](own-queue-drops-are-billed.md). A host that does not nest its guests should be faster.
+The kernel's programs cannot read such a clock, so an attached server would gain nothing. Reading it on a timer would cost little, and cut a relay's leak to about that timer's gap, but it needs a real hypervisor to test on.
