@@ -44,7 +44,12 @@ Such a link still counts as one without stamps for bills. By reading, a tunnel g
 A tester (a model) found that the first version took such a datagram for lost, with no gap, if the link had also had readable stamps. It is now billed: `test_bills_what_leaves_encrypted_*`.
 On older kernels, and where no driver stamps at all, it still gave 131 to 134%. The server now reads the kinds of all queues in its namespace. If one may reorder a flow, a datagram counts as waiting until its socket holds too little for it.
 That went from 132.4% to at most 101% in `test_a_class_that_others_overtake_passes_no_cap_where_no_driver_stamps`. To refuse such links would have stopped all their traffic, also while no queue is long. To assume no order on any link would have cost every encrypted tunnel the same.
-COST9
+The cost is a socket that is never empty, and so looks stalled. This much of a cap of 10 Mbps passed on such a link, behind other traffic's standing queue, in one run of 4 s each:
+
+| offered | from one tunnel, before | after | from 64, before | after |
+| --- | --- | --- | --- | --- |
+| half of the cap | 99.9% of that | 87.6% | 99.9% | 100% |
+| twice the cap | 94.4% | 69.1% | 95.3% | 94.0% |
 
 **A queue's counter now marks the bill.** It cannot say whose bytes were lost, but it shows that some may have been. A thread reads the root queue of each route's device twice a second (`daemon/relay/drop_watch`), as that question waits for a lock in the kernel.
 A drop there starts full tracing, and is a gap if the server has just billed datagrams without a stamp, and had none refused (`test_drops_that_come_with_no_delay_*`). So other programs' drops on that device cost a second's gap, and the CPU of tracing while they last.
