@@ -23,7 +23,7 @@ These options were weighed by reading, and not built.
 
 ## Limits
 
-A log of an earlier release from a region of 0.2.0 has nothing that names its region, so [a book's last interval must agree with it](bugs/moved-server-bills-stranger.md#a-log-without-an-id-was-taken-for-its-namesakes). A namesake in another such region still passes if 0.3.0 or earlier ran it last too, its usage ends in the same second and in the same way, and that region's sums are as high for every serial. Nothing that those releases stored tells the two apart.
+A log of an earlier release from a region of 0.2.0 has nothing that names its region, so [a book's last interval must agree with it](bugs/moved-server-bills-stranger.md#a-log-without-an-id-was-taken-for-its-namesakes). A namesake in another such region can agree as well, so the book must also have all of the log's bytes already.
 A region that is [cloned from images](bugs/clone-shares-its-id.md) of another's allocators has the same id.
 
 Seconds for `explain` are hidden while the statements are aside, and expire after their usual six hours.

@@ -17,7 +17,14 @@ Both the region's clock and the server's wall clock must show the overlap, as ei
 
 **Ruled out.** A command that draws a new id helps only an operator who knows of the trap.
 
-**What stays open, and why.** If the first allocator to ask started after the server left the other region, or under six minutes before, the server sees just what it would if its own allocators had gone back to images. There its records are the only copy, and are billed unasked.
-`CloneTest.KnownIssue*` keeps that case.
+**A young clone passed.** If its allocators started after the server left, or under six minutes before, the server saw just what it would if its own had gone back to images. There its records are the only copy, so they were billed unasked.
 
-**Allocators with other names** showed nothing at first. A server now also stores the names in its roster. One that was not among them, and yet was serving a region six minutes before the server was last asked, is a clone's (`CloneTest.NorIfItsAllocatorsHave*`).
+**From level 3 both are refused.** Books collect the last 64 runs of all allocators' processes, and send them with each question. After a restart the server states nothing until a book shows that a process which it knew has worked on it up to a minute before the server left. If most books reach back to that time and none shows it, the records are kept aside.
+The first rule is now a case of this one, with a list of only the asker's own run. `CloneTest.*` and `UsageTest.ACloneFromImages*` show it.
+
+**Its cost.** One more command after a return to images, and the first second of each server's new log stays a gap. Up to 1.3 kB in each question, by its fields' sizes, and a small write on each allocator every 10 s.
+
+**What failed.** At first "left" was the last question of any allocator. Five seeds of `FleetChangesTest` then needed an adoption, after an allocator that had run alone lost its disk. It is now the time at which a majority last asked.
+Comparing a book's sums with the log was ruled out by reading: a namesake with more traffic passes, and every restart of a region would fetch an interval for each server.
+
+**Limits.** A clone still bills what the server recorded within a minute of the images, or in an outage during which they were made. Those seconds belong to the history that both regions share. Images from before level 3 have no runs (`CloneTest.KnownIssue*`).

@@ -22,8 +22,11 @@ Moving only the dates to come fails too: they fall on intervals that have been a
 
 **A restart on right clocks kept a false gap,** as the tester of these fixes (a model) found. Wall clocks stepped ahead after a brief stop, and were set right during a second one. Every cold start made the mark last, as it might hide the error.
 But a brief stop can only be contradicted by wall clocks that are ahead, and a second brief stop shows that they no longer are. The mark now goes then (`ColdStartTest.AStepAheadLeavesNoGap*`).
-It still lasts if either stop took about five minutes or more (`ColdStartTest.KnownIssueNorDoesItAfterALongStop`). For a long first stop, the record would need the step's direction, which was not tried.
+That left it if either stop took five minutes. From level 3 the record has the size and direction of the step, and the mark goes if the second stop is shorter than the step (`ColdStartTest.AStepAheadLeavesNoGapBetween*`). A longer one looks just like that of a region whose first start was behind, so there it must stay.
+
+**Time daemons.** Allocators read `STA_UNSYNC` by `adjtimex`, and store whether it was ever clear. A cold start at which most have lost their daemon is in doubt at once, and the clock does not creep. The daemons' first word decides, however late, and a further stop makes the doubt final (`TimeDaemonTest.*`).
+Marking every unsynchronised time was ruled out: a machine without a daemon always says so, and all its bills would have gaps. systemd's `@system-service` kills a process that makes this call, so under a filter it is made only if the unit says that it may. Otherwise an old unit would stop a new allocator.
 
 **Ruled out.** The machine's boot id and monotonic clock measure a stop only if the machine was not rebooted, and wrong clocks mostly come with a reboot.
 
-**What stays open.** Wrong dates have no gap if the error is under five minutes, or if the wall clocks are set right after two days: otherwise any later step would mark months of bills. Nor have they if the wall clocks are set right during a further stop, which then only seems to have another length (`ColdStartTest.KnownIssue*`). Dates that are marked stay wrong (`WrongStartTest.KnownIssue*`).
+**What stays open.** On machines that have never had a time daemon, or whose daemon is wrong, wrong dates have no gap if the error is under five minutes, or if the wall clocks are set right after two days: otherwise any later step would mark months of bills. Nor have they if the wall clocks are set right during a further stop, which then only seems to have another length (`ColdStartTest.KnownIssue*`). Dates that are marked stay wrong (`WrongStartTest.KnownIssue*`).

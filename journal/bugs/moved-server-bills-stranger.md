@@ -43,3 +43,6 @@ A book vouched for such a log if it stood at the end of one of its statements. B
 The server now also fetches that interval from the book, with a question that books already ask each other. Its own bytes must be within the sums, a planned stop must show in both or neither, and the book must know of no roster in seconds for which the log states none. The last rules out every namesake that ran under 0.4.0 or later.
 `UnknownOriginTest.ALogWithoutAnId*` and `.NorWithoutAWitnessRecord*` show it. It costs one interval's sums for each such server and allocator, once. An allocator of 0.4.0 does not answer a server, so the records wait for one of this release.
 Keeping all such logs aside would have made every upgrade from 0.3.0 need an adoption.
+
+**A namesake could still pass,** if 0.3.0 or earlier ran it too, it ended in the same second, and its region's sums were as high. Now a book vouches for such a log only if it already has all the log's bytes, so it takes none of them. Any other is kept aside with a gap (`UnknownOriginTest.BytesOfALogWithoutAnId*`, `StayingServerTest.Unbooked*`).
+A server that was stopped while its allocators ran needs no adoption, as its stop waits for a majority to book it. After that same coincidence, a book of the other region that lags, and cannot copy from its peers first, can still take the stranger's statements (`UnknownOriginTest.KnownIssue*`). Withholding them from every book would close that, but would leave an upgraded region without its second copy of those two days.

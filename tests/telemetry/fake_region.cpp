@@ -62,6 +62,7 @@ void FakeRegion::look(Node& replica) {
 }
 
 void FakeRegion::drive(Node& node) {
+  if (node.hub) node.hub->clock().set_synchronised(node.is_synchronised);
   if (node.hub && now_ >= node.next_look) look(node);
   if (node.hub) return node.hub->tick(local(node));
   node.recorder->tick(local(node));

@@ -41,6 +41,9 @@ class FakeRegion {
   void cut_link(NodeId one, NodeId other, bool cut);
   void fill_disk(NodeId id, bool full);
   void step_wall_clock(NodeId id, Duration step) { nodes_.at(id).wall_error += step; }
+  void set_synchronised(NodeId replica, bool is_synchronised) {
+    nodes_.at(replica).is_synchronised = is_synchronised;
+  }
   void step_monotonic_clock(NodeId id, Duration step) { nodes_.at(id).origin += step; }
   void set_level(Level level);
   void set_id(consensus::RegionId id);
@@ -107,6 +110,7 @@ class FakeRegion {
     bool cut_off = false;
     bool incomplete = false;
     bool is_misled = false;
+    bool is_synchronised = false;
     Instant next_look{};
     Instant last_packet = kLongAgo;
     bool unpoliced = false;

@@ -234,7 +234,7 @@ TEST_F(LostRunTest, ARunThatNeverLearntTheTimeIsAGapOnlyIfItForwardedOrCrashed) 
 }
 
 TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideThoseWith) {
-  region.run(100s);
+  region.run(100s + 500ms);
   stop_everything();
   // As after two days, when the statements that tell of its start have expired.
   for (std::uint16_t server = 0; server < 4; ++server)
@@ -250,7 +250,7 @@ TEST_F(LostRunTest, InARegionThatIsCreatedAnewAServerWithoutRecordsIsAGapBesideT
 }
 
 TEST_F(LostRunTest, ThatGapIsWholeWhileTheOthersStillHoldTheirFirstStatements) {
-  region.run(100s);
+  region.run(100s + 500ms);
   stop_everything();
   for (const NodeId node : {kA0, kA1, kA2, kS1}) region.wipe(node);
   start_the_rest();
@@ -285,7 +285,7 @@ TEST_F(LostRunTest, SoIsAServerThatWasDrainedBeforeTheRegionWasLost) {
 
 TEST_F(LostRunTest, ThatHoldsThoughItsPeersWereDownThenAndTheNewReplicasRestart) {
   const std::array peers = {server_id(0), server_id(2), server_id(3)};
-  region.run(100s);
+  region.run(100s + 500ms);
   for (const NodeId peer : peers) region.stop(peer);
   region.drain(kS1);
   region.run(3s);

@@ -43,6 +43,12 @@ class LostServersTest : public UsageTest {
     region.run(40s);
   }
 
+  // After a return to images.
+  void adopt_usage() {
+    region.adopt(region.foreign_usage().kept_aside.at(0).region);
+    region.run(10s);
+  }
+
   template <typename Matcher>
   void expect_gaps(const Matcher& matcher) {
     for (std::uint16_t replica = 0; replica < 3; ++replica)
@@ -190,6 +196,7 @@ TEST_F(LostServersTest, AlsoIfItsNewDiskIsHeardBeforeTheOthers) {
   start(kOthers);
   region.list_server(kS4);
   region.run(10s);
+  adopt_usage();
   EXPECT_THAT(gaps(report()), Contains(Pair(4, Ge(100))));
 }
 
@@ -227,6 +234,7 @@ TEST_F(LostServersTest, SoIsOneWhoseNewDiskIsAddedBeforeTheOthersStart) {
   region.list_server(kS4);
   start(kOthers);
   start({kS1});
+  adopt_usage();
   settle();
   const UsageReport usage = report();
   ASSERT_GE(region.forwarded(kAcme), ingress(usage).total_bytes + 99'000);

@@ -32,19 +32,31 @@ class StayingServerTest : public UsageTest, public testing::WithParamInterface<b
     region.name({1, "acme"});
     region.run(70s);
     expect_exact_everywhere();
-    EXPECT_THAT(of_servers(gaps(report())), IsEmpty());
+    EXPECT_EQ(of_servers(gaps(report())), gaps_);
     // An early region begins 3 s into its first interval, and no record shows that.
     EXPECT_EQ(gaps(report())[kUnknownServer], books_were_lost && GetParam() ? 3 : 0);
     EXPECT_THAT(region.foreign_usage().kept_aside, IsEmpty());
   }
+
+  // The first second of its new log stays in doubt, like that of an empty disk.
+  void adopt() {
+    EXPECT_THAT(region.adopt(region.foreign_usage().kept_aside.at(0).region).decided, SizeIs(1));
+    gaps_ = {{kS1.index, 1}};
+  }
+
+ private:
+  std::map<int, Second> gaps_;
 };
 
 INSTANTIATE_TEST_SUITE_P(, StayingServerTest, testing::Bool());
 
 TEST_P(StayingServerTest, ItsOwnRegionGetsItsRecordsAtAnyAddress) { expect_nothing_lost(); }
 
-TEST_P(StayingServerTest, AlsoAfterEveryReplicaHasGoneBackToAnImage) {
+TEST_P(StayingServerTest, ReplicasThatHaveGoneBackToImagesGetItsRecordsByAdoption) {
   for (const NodeId replica : {kA0, kA1, kA2}) region.rewind(replica);
+  start_the_rest();
+  region.run(10s);
+  adopt();
   expect_nothing_lost();
 }
 
@@ -58,10 +70,26 @@ TEST_P(StayingServerTest, AlsoAfterEveryBookHasBeenReplacedInTurn) {
   expect_nothing_lost();
 }
 
-TEST_P(StayingServerTest, AlsoAfterAnUpgradeThoughTheFirstReplicaToAskCannotVouchForThem) {
+TEST_P(StayingServerTest, UnbookedRecordsThatNameNoRegionAreKeptAsideUntilTheyAreAdopted) {
   strip_region_id(region.disk(kS1));
   region.disk(kS1).run("DELETE FROM statements WHERE until < ?",
                        FakeRegion::kStart + 50);  // They have expired.
+  region.start(kA0);
+  for (const NodeId replica : {kA1, kA2}) region.cut_link(kS1, replica, true);
+  region.start(kS1);
+  region.run(5s);
+  for (const NodeId replica : {kA1, kA2}) region.cut_link(kS1, replica, false);
+  region.run(5s);
+  adopt();
+  expect_nothing_lost();
+}
+
+TEST_P(StayingServerTest, BookedOnesNeedNoAdoptionThoughTheFirstReplicaToAskLags) {
+  region.start(kS1);
+  region.run(5s);
+  region.stop(kS1);
+  region.run(1s);
+  strip_region_id(region.disk(kS1));
   region.start(kA0);
   for (const NodeId replica : {kA1, kA2}) region.cut_link(kS1, replica, true);
   region.start(kS1);

@@ -55,7 +55,7 @@ TEST_F(UnknownOriginTest, NorWithoutAWitnessRecordWhereTheSumsAreHigher) {
 }
 
 // Nothing that 0.3.0 stored tells these two apart.
-TEST_F(UnknownOriginTest, KnownIssueNorIfThatReleaseRanTheNamesakeToo) {
+TEST_F(UnknownOriginTest, BytesOfALogWithoutAnIdAreKeptAsideThoughItsNamesakeLooksTheSame) {
   region.set_condition(kS1, {.lease_state = LeaseState::kAlone});
   for (const NodeId server : {server_id(0), kS1})
     other.set_condition(server, {.lease_state = LeaseState::kAlone});
@@ -66,9 +66,48 @@ TEST_F(UnknownOriginTest, KnownIssueNorIfThatReleaseRanTheNamesakeToo) {
   strip_region_id(region.disk(kS1));
   replace_its_namesake();
   other.run(20s);
-  ASSERT_LE(billed("globex"), other.forwarded(kAcme) + 105'000) << "only what follows the namesake's usage";
+  EXPECT_EQ(billed("globex"), other.forwarded(kAcme));
+  EXPECT_THAT(other.foreign_usage().kept_aside, SizeIs(1));
+}
+
+TEST_F(UnknownOriginTest, ALogWithoutAnIdIsKeptAsideThoughItsNamesakeStoppedInTheSameSecond) {
+  region.set_condition(kS1, {.lease_state = LeaseState::kAlone});
+  other.offer(server_id(0), passing(kAcme, 5000));
+  for (FakeRegion* each : {&region, &other}) {
+    each->run(700s + 500ms);
+    each->stop(kS1);
+    each->run(1s);
+  }
+  strip_region_id(region.disk(kS1));
+  replace_its_namesake();
+  other.run(20s);
+  EXPECT_THAT(other.foreign_usage().kept_aside, SizeIs(1));
+}
+
+// The book that vouches has all of its namesake's seconds, so only another can take any.
+TEST_F(UnknownOriginTest, KnownIssueALogThatPassesForItsNamesakesIsNotBilledByABookThatLags) {
+  region.set_condition(kS1, {.lease_state = LeaseState::kAlone});
+  for (const NodeId server : {server_id(0), kS1})
+    other.set_condition(server, {.lease_state = LeaseState::kAlone});
+  other.offer(server_id(0), passing(kAcme, 5000));
+  region.run(600s);
+  other.run(600s);
+  other.kill(kA0);
+  for (FakeRegion* each : {&region, &other}) {
+    each->run(100s + 500ms);
+    each->stop_traffic();
+    each->stop(kS1);
+    each->run(1s);
+  }
+  strip_region_id(region.disk(kS1));
+  replace_its_namesake();
+  other.run(20s);
+  ASSERT_THAT(other.hub(1).foreign_usage_holders(), SizeIs(0));
+  for (const NodeId peer : {kA1, kA2}) other.cut_link(kA0, peer, true);
+  other.start(kA0);
+  other.run(20s);
   known_issue::fails("moved-server-bills-stranger",
-                     [&] { EXPECT_EQ(billed("globex"), other.forwarded(kAcme)); });
+                     [&] { EXPECT_LE(billed("globex"), other.forwarded(kAcme)); });
 }
 
 TEST_F(UnknownOriginTest, RecordsAheadOfTheClockAreKeptWhileNoMajoritySaysWhoseTheyAre) {
@@ -155,15 +194,61 @@ TEST_F(UsageTest, AColdStartThatSetsTheClocksBackMakesNoClone) {
 }
 
 // The server then sees the same as if its own allocators had gone back to images.
-TEST_F(CloneTest, KnownIssueNorIfItsAllocatorsStartedAfterTheServerLeft) {
+TEST_F(CloneTest, BillsNoRecordsOfItsOriginalThoughItsAllocatorsStartedAfterTheServerLeft) {
   for (const NodeId replica : {kA0, kA1, kA2}) {
     other.kill(replica);
     other.start(replica);
   }
   replace_its_namesake();
   other.run(20s);
+  EXPECT_EQ(billed("acme"), 0);
+}
+
+// Its books then cannot tell what ran before them, no more than those of a region that has just been
+// upgraded.
+TEST_F(CloneTest, KnownIssueAYoungCloneFromImagesOfBeforeLevelThreeBillsNothingOfItsOriginal) {
+  for (const NodeId replica : {kA0, kA1, kA2}) {
+    other.kill(replica);
+    other.disk(replica).run("DELETE FROM book_runs");
+  }
+  for (const NodeId replica : {kA0, kA1, kA2}) other.start(replica);
+  replace_its_namesake();
+  other.run(20s);
   ASSERT_LE(billed("acme"), region.forwarded(kAcme) / 4) << "it bills no more than its own records";
   known_issue::fails("clone-shares-its-id", [&] { EXPECT_EQ(billed("acme"), 0); });
+}
+
+TEST_F(UsageTest, ACloneFromImagesOfRunningAllocatorsBillsNothingThatFollowedThem) {
+  region.run(400s);
+  FakeRegion clone{4, 3, /*seed=*/99};
+  for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2), server_id(3)}) clone.wipe(node);
+  for (const NodeId replica : {kA0, kA1, kA2}) region.save_disk(replica);
+  const std::uint64_t imaged = region.forwarded(kAcme);
+  region.run(400s);
+  region.stop(kS1);
+  clone.set_id(region.id());
+  for (const NodeId node : {kA0, kA1, kA2, kS1}) {
+    if (node != kS1) region.rewind(node);
+    clone.take_disk(node, region);
+    clone.start(node);
+  }
+  clone.run(30s);
+  const Span all{FakeRegion::kStart, clone.clock_of(kA0)};
+  EXPECT_LE(ingress(clone.usage(0, {.name = "acme"}, all).value().report).total_bytes, imaged);
+  EXPECT_GT(clone.foreign_usage().kept_aside.at(0).bytes, imaged / 4);
+}
+
+TEST_F(UsageTest, ARegionThatRestartsWholeAgainAndAgainIsNoClone) {
+  region.run(400s);
+  region.kill(kS1);
+  for (int start = 0; start < 5; ++start) {
+    for (const NodeId replica : {kA0, kA1, kA2}) region.kill(replica);
+    for (const NodeId replica : {kA0, kA1, kA2}) region.start(replica);
+    region.run(100s);
+  }
+  region.start(kS1);
+  region.run(20s);
+  EXPECT_THAT(region.foreign_usage().kept_aside, SizeIs(0));
 }
 
 }  // namespace

@@ -264,13 +264,85 @@ TEST_F(ColdStartTest, AStepAheadLeavesNoGapIfItIsTakenBackInABriefStop) {
   EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
-TEST_F(ColdStartTest, KnownIssueNorDoesItAfterALongStop) {
+TEST_F(ColdStartTest, AStepAheadLeavesNoGapBetweenTwoLongStopsThatAreShorterThanIt) {
   start_cold(400s, 0s);
   step_all(1h);
   region.run(20s);
-  start_cold(20s, -1h);
+  start_cold(400s, -1h);
+  expect_true_dates();
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(ColdStartTest, KnownIssueAStepAheadLeavesNoGapThoughTheSecondStopOutlastsIt) {
+  start_cold(20s, 0s);
+  step_all(600s);
+  region.run(20s);
+  start_cold(700s, -600s);
   expect_true_dates();
   known_issue::fails("cold-start-moves-the-clock", [&] { EXPECT_THAT(gaps(report()), IsEmpty()); });
+}
+
+TEST_F(ColdStartTest, ClocksThatCameBackOnlyInPartKeepTheGapThroughASecondStop) {
+  start_cold(1000s, -600s);
+  for (const Duration step : {Duration(1h), Duration(600s - 1h)}) {
+    step_all(step);
+    region.run(20s);
+  }
+  start_cold(20s, 0s);
+  const Second mended = region.now() - 100;
+  region.run(700s);
+  expect_marks_until(mended);
+}
+
+// The allocators' machines have had time daemons, which are not yet at work as the region starts.
+class TimeDaemonTest : public ColdStartTest {
+ protected:
+  TimeDaemonTest() {
+    set_synchronised(true);
+    region.run(5s);
+    set_synchronised(false);
+  }
+
+  void set_synchronised(bool is_synchronised) {
+    for (const NodeId replica : kReplicas) region.set_synchronised(replica, is_synchronised);
+  }
+};
+
+TEST_F(TimeDaemonTest, TheDatesAreInDoubtUntilTheDaemonsBearTheStartOut) {
+  start_cold(20s, 3s);
+  EXPECT_THAT(gaps(report()), testing::Contains(testing::Key(kUnknownServer)));
+  step_all(-3s);
+  set_synchronised(true);
+  region.run(20s);
+  EXPECT_THAT(gaps(report()), IsEmpty());
+}
+
+TEST_F(TimeDaemonTest, AnErrorOfUnderFiveMinutesIsMarkedUntilTheClockHasCreptBack) {
+  start_cold(20s, 33s);
+  step_all(-33s);
+  set_synchronised(true);
+  region.run(2 * kCreepRatio * 1s + 900s);
+  settle();
+  const std::vector<IntervalState> intervals = whole_bill(kA0).intervals;
+  for (const std::size_t index : {1, 4}) EXPECT_FALSE(intervals.at(index).gaps.empty()) << index;
+  EXPECT_THAT(intervals.back().gaps, IsEmpty());
+}
+
+TEST_F(TimeDaemonTest, WrongDatesStayMarkedIfTheClocksAreSetRightInASecondStop) {
+  start_cold(20s, 600s);
+  stop_everything();
+  region.run(1h);
+  step_all(-600s);
+  set_synchronised(true);
+  start_the_rest();
+  const Second mended = region.now();
+  region.run(700s);
+  expect_marks_until(mended);
+}
+
+TEST_F(ColdStartTest, MachinesThatNeverHadATimeDaemonGetNoGap) {
+  start_cold(20s, 0s);
+  EXPECT_THAT(gaps(report()), IsEmpty());
 }
 
 class ClosedBillsTest : public ColdStartTest {

@@ -110,10 +110,8 @@ void Recorder::set_region(const Region& region, consensus::RegionId of_table,
   statements_.set_leaving(own == region.servers.end() ? !region.servers.empty()
                                                       : own->state == ServerState::kLeaving);
   std::map<NodeId, Second> known;
-  for (const ReplicaEntry& replica : region.replicas) {
-    known[replica.id] = booked_until_[replica.id];
-    twins_.note_listed(replica.id);
-  }
+  for (const ReplicaEntry& replica : region.replicas) known[replica.id] = booked_until_[replica.id];
+  twins_.set_replicas(region.replicas.size());
   booked_until_ = std::move(known);
   origin_.set_region(region, of_table, of_witness);
   follow_origin();

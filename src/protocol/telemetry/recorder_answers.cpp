@@ -80,7 +80,7 @@ void Recorder::avoid_booked_second(NodeId replica) {
 }
 
 wire::Answer Recorder::statements_for(NodeId replica, const wire::Question::Statements& question) {
-  if (!origin_.may_state_to(replica)) return {};
+  if (!origin_.may_state_to(replica) || twins_.is_in_doubt()) return {};
   wire::Answer list = statements_.answer(question);
   *list.mutable_statements()->mutable_foreign_usage() = origin_.foreign_usage();
   return list;

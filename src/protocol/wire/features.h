@@ -18,8 +18,7 @@ inline constexpr Feature kUnknownSpanEvents{kThirdLevel};
 // Books list the processes that have worked on them, so that a server can tell its own region from a clone.
 inline constexpr Feature kBookRuns{kThirdLevel};
 
-// The record of a cold start says whether time daemons have borne it out, and by how much clocks contradict
-// it.
+// The record of a cold start says by how much the wall clocks contradict it.
 inline constexpr Feature kCheckedColdStarts{kThirdLevel};
 
 // An owner's answer for `explain` names the servers that were too far from it, as strandings with key 0.

@@ -61,10 +61,13 @@ std::vector<std::string> clock_gaps_in_words(Instant now, const telemetry::Regio
   if (!clock.is_set()) return lines;
   const Second present = clock.second_at(now);
   for (const telemetry::Span gap : clock.stop_log().doubted()) {
+    const char* cause = gap.until > present && clock.stop_log().awaits_daemons()
+                            ? "no time daemon has yet confirmed"
+                            : "clocks disagree on";
     if (gap.until < present - telemetry::kBookRetention) continue;
-    lines.push_back(
-        fmt::format("Bills have a gap from {} {}, as clocks disagree on how long all nodes were stopped.",
-                    format_time(gap.from), gap.until > present ? "on" : "to " + format_time(gap.until)));
+    lines.push_back(fmt::format("Bills have a gap from {} {}, as {} how long all nodes were stopped.",
+                                format_time(gap.from),
+                                gap.until > present ? "on" : "to " + format_time(gap.until), cause));
   }
   return lines;
 }

@@ -65,6 +65,7 @@ class Keeper {
     if (!running_ && !opening_ && !damaged_ && kMayRunInMemory) adopt(open(":memory:"));
     if (running_) {
       core()->clock().set_wall_clock(local_now(), std::chrono::system_clock::now().time_since_epoch());
+      if (self_.role == Role::kAllocator) core()->clock().set_synchronised(is_wall_clock_synchronised());
       core()->tick(local_now());
     }
     if (damaged_ && !opening_) return now;

@@ -1,6 +1,10 @@
 #include "net/clock.h"
 
+#include <sys/prctl.h>
+#include <sys/timex.h>
+
 #include <algorithm>
+#include <cstdlib>
 
 #include "net/secrets.h"
 
@@ -19,6 +23,13 @@ Duration read(clockid_t clock) {
 }
 
 }  // namespace
+
+bool is_wall_clock_synchronised() {
+  static const bool may_ask =
+      prctl(PR_GET_SECCOMP) <= 0 || secure_getenv("TIDEGATE_MAY_CALL_ADJTIMEX") != nullptr;
+  timex state{};
+  return may_ask && adjtimex(&state) >= 0 && (state.status & STA_UNSYNC) == 0;
+}
 
 Duration UnslewedClock::combine(Duration boot, Duration monotonic, Duration raw) {
   const Duration seen = boot - monotonic;

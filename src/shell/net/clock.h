@@ -16,6 +16,10 @@ namespace tidegate {
 using ClockSource = std::int64_t (*)();
 [[nodiscard]] bool choose_clock_source(ClockSource source);
 
+// Whether the kernel says that a time daemon keeps the wall clock right. A filter of system calls may kill
+// the process for asking, so under one this is false unless TIDEGATE_MAY_CALL_ADJTIMEX is set.
+[[nodiscard]] bool is_wall_clock_synchronised();
+
 // What local_now() adds to its source's readings.
 [[nodiscard]] Instant clock_origin();
 

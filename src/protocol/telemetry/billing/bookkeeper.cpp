@@ -26,6 +26,7 @@ void Bookkeeper::tick(Instant now, Second second) {
 
   book_.set_roster(roster_, second);
   ask(now, server_id(roster_.servers(static_cast<int>(turn_++ % count))));
+  region_ids_.note_running(now, second);
 }
 
 void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer) {

@@ -64,7 +64,9 @@ struct RegionClock::Round {
   std::map<NodeId, Duration>
       recorded;  // The offsets that would put the clock at the ends of those servers' records.
   std::size_t replicas = 0;
-  std::set<NodeId> latecomers;  // That the others wait for.
+  std::size_t synchronised = 0;  // Replicas, as only they read that,
+  std::size_t lost_daemons = 0;  // and those that are not, but once were.
+  std::set<NodeId> latecomers;   // That the others wait for.
   Instant latecomers_until = kLongAgo;
   Second recorded_until = 0;
   bool has_empty_disk = false;  // Some server started on one.
@@ -78,6 +80,7 @@ struct RegionClock::Round {
 
 void RegionClock::set_region(const Region& region) {
   level_ = region.level;
+  stop_log_.set_level(level_);
   replicas_.clear();
   servers_.clear();
   for (const ReplicaEntry& replica : region.replicas) replicas_.push_back(replica.id);
@@ -89,6 +92,11 @@ void RegionClock::set_region(const Region& region) {
 void RegionClock::set_wall_clock(Instant now, Duration since_epoch) {
   const Duration before = std::exchange(wall_offset_, since_epoch - now.time_since_epoch());
   if (wall_offset_ > before + kMostWallDisagreement) hurry(now);
+}
+
+void RegionClock::set_synchronised(bool is_synchronised) {
+  is_synchronised_ = is_synchronised;
+  if (is_synchronised) stop_log_.note_daemon();
 }
 
 void RegionClock::tick(Instant now) {
@@ -165,6 +173,8 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
   Round round{.recorded_until = recorded_until_};
   if (self_.role == Role::kAllocator) {
     round.replicas = 1;
+    round.synchronised = is_synchronised_ ? 1 : 0;
+    round.lost_daemons = has_lost_daemon() ? 1 : 0;
     round.wall.push_back({wall_offset_, {}});
     if (is_set()) round.region.push_back({*offset_, {}});
   }
@@ -184,6 +194,8 @@ RegionClock::Round RegionClock::tally(Instant asked, const Answers& answers) con
     }
     round.wall.push_back({micros(time.wall_micros()) - midway, error});
     round.replicas += node.role == Role::kAllocator ? 1 : 0;
+    round.synchronised += time.synchronised() ? 1 : 0;
+    round.lost_daemons += time.lost_daemon() ? 1 : 0;
     for (const std::uint32_t server : time.latecomers()) round.latecomers.insert(server_id(server));
     round.latecomers_until = std::max(round.latecomers_until, asked + micros(time.latecomers_micros()));
     round.recorded_until = std::max(round.recorded_until, time.recorded_until());
@@ -238,16 +250,18 @@ void RegionClock::start_replica(Instant now, const Round& round) {
   const Duration earliest = std::chrono::seconds{round.recorded_until} - now.time_since_epoch();
   const auto [low, high] = std::ranges::minmax(round.wall, {}, &Reading::offset);
   const bool agree = round.wall.size() == 2 && !differs(low.offset, high, low.error + kMostWallDisagreement);
-  if (agree || round.wall.size() > 2) return start_cold(now, round.recorded_until, median(round.wall).offset);
+  if (agree || round.wall.size() > 2) return start_cold(now, round, median(round.wall).offset);
 
   offset_ = low.offset >= earliest ? low.offset : std::max(high.offset, earliest);
   const bool nobody_else = round.wall.size() >= replicas_.size() + servers_.size();
-  if (nobody_else) start_cold(now, round.recorded_until, *offset_);
+  if (nobody_else) start_cold(now, round, *offset_);
 }
 
-void RegionClock::start_cold(Instant now, Second reached, Duration wall) {
+void RegionClock::start_cold(Instant now, const Round& round, Duration wall) {
+  const Second reached = round.recorded_until;
   set(now, std::max<Duration>(wall, std::chrono::seconds{reached} - now.time_since_epoch()));
-  stop_log_.note_cold_start(reached, second_at(now), (*offset_ - wall) / 1s);
+  stop_log_.note_cold_start(reached, second_at(now), (*offset_ - wall) / 1s,
+                            round.lost_daemons > round.replicas / 2);
 }
 
 void RegionClock::steer_replica(Instant now, const Round& round) {
@@ -274,7 +288,11 @@ void RegionClock::steer_replica(Instant now, const Round& round) {
   } else if (majority) {
     const Reading wall = median_nearest(*offset_, round.wall);
     const Duration lead = differs(*offset_, wall) ? *offset_ - wall.offset : Duration{};
-    *offset_ -= stop_log_.judge(second_at(now), lead / 1s) ? lead : std::clamp(lead, -kMostCreep, kMostCreep);
+    if (stop_log_.judge(second_at(now), lead / 1s, round.synchronised > round.replicas / 2)) {
+      *offset_ -= lead;
+    } else if (!stop_log_.awaits_daemons()) {
+      *offset_ -= std::clamp(lead, -kMostCreep, kMostCreep);
+    }
   }
 }
 
@@ -285,6 +303,8 @@ wire::Answer RegionClock::answer(Instant now) const {
   time.set_wall_micros(to_micros(now + wall_offset_));
   time.set_recorded_until(recorded_until_);
   time.set_first_timed(first_timed_);
+  time.set_synchronised(is_synchronised_);
+  time.set_lost_daemon(has_lost_daemon());
   if (level_ >= kSecondLevel) *time.mutable_stops() = stop_log_.stops();
   for (const NodeId server : latecomers_) time.add_latecomers(server.index);
   if (!latecomers_.empty()) time.set_latecomers_micros((latecomers_until_ - now) / 1us);

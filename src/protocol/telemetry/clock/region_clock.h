@@ -30,6 +30,7 @@ class RegionClock {
 
   void set_region(const Region& region);
   void set_wall_clock(Instant now, Duration since_epoch);
+  void set_synchronised(bool is_synchronised);  // As the kernel says of the wall clock.
   void set_recorded_until(Second second) { recorded_until_ = second; }
 
   // The monotonic clock may have stood still.
@@ -69,13 +70,14 @@ class RegionClock {
  private:
   struct Round;
 
+  [[nodiscard]] bool has_lost_daemon() const { return stop_log_.has_had_daemon() && !is_synchronised_; }
   void learn_stops(const Answers& answers);
   void copy_stops(Instant now, const Answers& answers);
   [[nodiscard]] Round tally(Instant asked, const Answers& answers) const;
   void set(Instant now, Duration offset);
   void follow_replicas(Instant now, const Round& round);
   void start_replica(Instant now, const Round& round);
-  void start_cold(Instant now, Second reached, Duration wall);
+  void start_cold(Instant now, const Round& round, Duration wall);
   void steer_replica(Instant now, const Round& round);
 
   NodeId self_;
@@ -85,6 +87,7 @@ class RegionClock {
   Level level_ = kFirstLevel;
   StopLog stop_log_;
   Duration wall_offset_{};
+  bool is_synchronised_ = false;
   Second recorded_until_ = 0;
   std::optional<Duration> offset_;
   bool set_ = false;

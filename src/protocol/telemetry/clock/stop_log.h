@@ -1,7 +1,9 @@
 #pragma once
 
+#include <utility>
 #include <vector>
 
+#include "base/level.h"
 #include "base/time.h"
 #include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
@@ -15,6 +17,9 @@ inline constexpr int kCreepRatio = 500;
 //
 // If the wall clocks soon contradict what they said at such a cold start, no node can tell whether they were
 // wrong then or are wrong now. So no record gets another date. The time from that stop on is a gap instead.
+//
+// Machines that have a time daemon can do better. If most started without it, the gap begins at once, and
+// goes only if the daemons then bear the start out.
 class StopLog {
  public:
   using Stops = google::protobuf::RepeatedPtrField<wire::Stop>;
@@ -23,12 +28,21 @@ class StopLog {
   void load(Database& database);
   void save(Database& database);
 
+  void set_level(Level level) { level_ = level; }
+
+  // Whether this node's wall clock has ever been synchronised, as far as its disk knows.
+  [[nodiscard]] bool has_had_daemon() const { return has_had_daemon_; }
+  void note_daemon() { is_saved_ &= std::exchange(has_had_daemon_, true); }
+
   // The clock is set to `resumed`, which is `lead` ahead of the wall clocks, after it had come to `reached`.
-  void note_cold_start(Second reached, Second resumed, Second lead);
+  void note_cold_start(Second reached, Second resumed, Second lead, bool lacks_daemons = false);
 
   // The clock is `lead` ahead of the wall clocks. Returns whether it must leap ahead to them, as they now
   // measure a stop that they could not before.
-  [[nodiscard]] bool judge(Second now, Second lead);
+  [[nodiscard]] bool judge(Second now, Second lead, bool is_synchronised = false);
+
+  // Whether the clock must not creep, as that would hide an error before the daemons can show it.
+  [[nodiscard]] bool awaits_daemons() const;
 
   void doubt(Span span);                            // For good.
   [[nodiscard]] std::vector<Span> doubted() const;  // The time whose dates may be wrong.
@@ -39,8 +53,11 @@ class StopLog {
   void replace(const StopLog& other);
 
  private:
-  void revise(wire::Stop& stop, Second now, Second contradicted_since);
+  void revise(wire::Stop& stop, Second now, Second contradicted_since, Second wall_ahead = 0);
+  void confirm(wire::Stop& stop, Second now, Second lead);
 
+  Level level_ = kFirstLevel;
+  bool has_had_daemon_ = false;
   Stops stops_;  // In order.
   bool is_saved_ = true;
 };

@@ -15,10 +15,10 @@ bool names_one_region(RegionId id) { return id != kUnknownRegion && id != kEarly
 // No region draws such an id.
 RegionId id_of_twin(RegionId id) { return std::max(id & ~consensus::new_region_id(0), RegionId{4}); }
 
-bool has_bytes(StatementWriter& statements) {
+bool has_bytes(StatementWriter& statements, Span span) {
   bool found = false;
-  statements.visit_closed(0, [&](const wire::Statement& statement) {
-    found = found || !statement.tallies().bytes().empty();
+  statements.visit_closed(span.from, [&](const wire::Statement& statement) {
+    found = found || (statement.until() <= span.until && !statement.tallies().bytes().empty());
     return !found;
   });
   return found;
@@ -54,7 +54,8 @@ Origin::Origin(NodeId self, Database& database, ServerLog& log, StatementWriter&
       foreign_(database, log),
       stored_region_(log.region()),
       region_(stored_region_),
-      takes_present_id_(!names_one_region(region_) && !has_bytes(statements)) {
+      inherited_until_(statements.until()),
+      takes_present_id_(!names_one_region(region_) && !has_bytes(statements, {0, inherited_until_})) {
   database.define("DROP TABLE IF EXISTS origin; DROP TABLE IF EXISTS origin_peers");  // Of 0.3.0.
 }
 
@@ -81,11 +82,13 @@ std::optional<Second> Origin::note_question(NodeId replica, const wire::Question
   return std::nullopt;
 }
 
-// A book that has been reading this log stands exactly at the end of one of its statements.
+// A book that has been reading this log stands exactly at the end of one of its statements. So may a
+// namesake's, so that proves too little for bytes that the book has yet to take.
 bool Origin::may_have_been_read_by(const Asker& asker, Second booked_until) {
   return !names_one_region(region_) && !takes_present_id_ &&
          (region_ == kUnknownRegion || asker.region_ids.contains(region_)) &&
-         log_.has_statement_ending_at(booked_until);
+         log_.has_statement_ending_at(booked_until) &&
+         !has_bytes(statements_, {booked_until, inherited_until_});
 }
 
 void Origin::note_book(NodeId replica, Second booked_until, const wire::Answer::Interval& booked) {

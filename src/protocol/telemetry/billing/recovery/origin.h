@@ -19,7 +19,7 @@ namespace tidegate::telemetry {
 // that region replaces the old one, so the operator decides.
 //
 // The log of an earlier release has no id. It takes the one in the server's witness record. If that is
-// missing too, or is the id that all early regions share, a book must show that it has been reading this log.
+// missing too, or is the id that all early regions share, a book must show that it has read all of this log.
 class Origin {
  public:
   // Throws StorageError, as do note_question(), note_book(), save() and decide().
@@ -74,6 +74,7 @@ class Origin {
   ForeignStatements foreign_;
   consensus::RegionId stored_region_;
   consensus::RegionId region_;  // Of the log.
+  Second inherited_until_;      // The end of what earlier processes wrote.
   consensus::RegionId of_table_ = consensus::kUnknownRegion;
   consensus::RegionId taken_back_for_ = consensus::kUnknownRegion;  // What it had aside of this one is back.
   std::map<NodeId, Asker> replicas_;

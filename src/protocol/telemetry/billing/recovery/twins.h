@@ -2,42 +2,52 @@
 
 #include <array>
 #include <map>
+#include <set>
 
+#include "base/node_id.h"
 #include "telemetry/lines.h"
 #include "telemetry/storage/database.h"
 
 namespace tidegate::telemetry {
 
 // A region that was cloned from images of another's allocators has the same id, just as one that went back to
-// those images. But a clone runs beside its original, and in one region a name has one process at a time.
+// those images. Neither may bill what a server recorded after the images, unless the operator says so.
 //
-// So a server stores when each replica's process last asked for its statements. If after a restart another
-// process of that name asks, and was already running then, the server has moved between twins. So it
-// has if a replica that was not in its roster then was already serving a region.
+// So a server stores which processes have asked for its statements, and until when. After a restart it states
+// nothing until a book shows that one of those has worked on it up to then (see RegionIds), or that it cannot
+// tell, as its list of processes begins later.
 class TwinCheck {
  public:
-  // By the region's clock and by the wall clock. Either may have been set back, so both must agree.
+  // By the region's clock, and by the wall clock, which only the last release reads.
   using Times = std::array<Second, 2>;
 
   // Throws StorageError, as does save().
   explicit TwinCheck(Database& database);
 
-  // Takes each question of a replica that names the log's region.
+  // Takes each question of a replica that names the log's region. True once most replicas have failed to show
+  // it.
   [[nodiscard]] bool shows_twin(NodeId replica, const wire::Question::Statements& question, Times now);
 
-  void note_listed(NodeId replica);  // It is in the roster.
-  void forget();                     // The server has moved.
+  [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
+
+  void set_replicas(std::size_t count) { replicas_ = count; }
+  void forget();  // The server has moved.
   void save();
 
  private:
   struct Asker {
-    std::uint32_t process = 0;  // 0 if it has only been listed.
+    std::uint32_t process = 0;
     Times asked{};
-    bool is_inherited = false;  // It asked an earlier process of this server.
   };
+
+  [[nodiscard]] Second asked_by_majority() const;
+  [[nodiscard]] bool is_borne_out(const wire::Question::Statements& question, Second now) const;
 
   Database& database_;
   std::map<NodeId, Asker> askers_;
+  bool is_in_doubt_ = false;  // `askers_` are those of an earlier process of this server.
+  std::set<NodeId> strangers_;
+  std::size_t replicas_ = 0;
   bool is_saved_ = true;
 };
 
