@@ -2,10 +2,14 @@
 
 #include <algorithm>
 
+#include "lease/timing.h"
 #include "wire/levels.h"
 
 namespace tidegate {
 namespace {
+
+// A second's worth or more, so that a stall does not pass for distance.
+constexpr std::uint32_t kBeatsShowingDistance = 1s / lease::kHeartbeatGap;
 
 std::optional<Duration> age(Instant now, Instant then) {
   return then == kLongAgo ? std::nullopt : std::optional(now - then);
@@ -28,13 +32,15 @@ void describe_nodes(Instant now, const Region& region, const LeaseService& lease
                              .vouched = fresh && record.vouched,
                              .applied_version = record.version,
                              .prepared_version = record.prepared_version,
+                             .recorded_version = record.recorded_version,
                              .override = fresh ? record.override : Override{},
                              .idle = record.idle,
                              .disk_fails = fresh && record.disk_fails,
                              .port_fault = fresh ? record.port_fault : "",
                              .policy_in_use = fresh ? record.policy_in_use : OutagePolicy::kStop,
                              .newest_level = fresh ? std::optional(record.newest_level) : std::nullopt,
-                             .is_reached = lease.reach().count_reaching(now, region.replicas, entry.id) > 0});
+                             .is_reached = lease.reach().count_reaching(now, region.replicas, entry.id) > 0,
+                             .is_far = fresh && record.distant_beats >= kBeatsShowingDistance});
   }
   for (const NodeId replica : lease.replicas()) {
     const PeerRecord peer =

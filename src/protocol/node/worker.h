@@ -67,7 +67,7 @@ class Worker {
   // Writes the held packets whose fate is now decided, as far as there is room, and returns how many.
   [[nodiscard]] std::size_t release(Instant now, std::span<Decision> released);
   [[nodiscard]] std::size_t held() const { return held_.size(); }
-  [[nodiscard]] bool has_releases() const;
+  [[nodiscard]] bool has_releases() const;  // Apart from packets that wait for room in a lane.
 
   // Returns whether the node has had every reminder that has come. It may wait for that, until the given
   // time.
@@ -158,6 +158,7 @@ class Worker {
     Published<std::uint64_t> billing_doubts;
     Published<std::uint64_t> postponed_bytes;
     Published<Instant> last_packet{kLongAgo};
+    Published<Instant> behind_at{kLongAgo};      // When a release last left TCP that it had not got to.
     Published<Instant> backlog_until{kLongAgo};  // See StallMemory.
   };
 
@@ -184,7 +185,7 @@ class Worker {
   [[nodiscard]] LanePolicer::Ruling rule(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
   [[nodiscard]] bool take_favour(const PacketHeader& header);
-  [[nodiscard]] bool is_behind_line(Instant now, const Charge& charge);
+  [[nodiscard]] bool is_behind_line(Instant now, const PacketHeader& header, const Charge& charge);
   [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
                               Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);
@@ -194,6 +195,8 @@ class Worker {
   [[nodiscard]] bool drop_if_regrouped(const PacketHeader& header, const Charge& charge);
   void take_prompt_replies(std::span<Decision> decisions);
   [[nodiscard]] std::size_t serve_waiters(Instant now, HeldLines::Line& line, std::span<Decision> released);
+  [[nodiscard]] bool may_wait_on(Instant now, HeldLines::Packet& packet);
+  [[nodiscard]] bool has_waiters() const { return !held_.with_waiters().empty(); }
   [[nodiscard]] Charge charge_of(const PacketHeader& header);
 
   const Lanes& lanes_;

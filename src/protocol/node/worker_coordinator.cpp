@@ -86,6 +86,12 @@ void WorkerCoordinator::follow_kernel_queue(Instant now) {
     KernelQueue queue = all;
     for (const auto& worker : workers_)
       queue.bytes += kPace * static_cast<double>(worker->backlog_.bytes(cap));
+    const auto add_own_bytes = [&](GroupId part) {
+      for (const auto& worker : workers_)
+        queue.own_bytes += static_cast<double>(worker->backlog_.charged(part, direction_of(cap)));
+      return false;
+    };
+    if (all.is_stalled(now)) std::ignore = usage_.any_part(group_of(cap), add_own_bytes);
     return queue;
   });
 }
@@ -94,8 +100,10 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
   served_at_ = now;
   behind_ = false;
   std::size_t backlog = 0;
-  for (const auto& worker : workers_)
+  for (const auto& worker : workers_) {
     backlog += worker->requests_.read_available() + worker->shadow_packets_.read_available();
+    lanes_.note_behind(worker->counters_.behind_at.get());
+  }
   many_requests_ = backlog >= kManyRequests;
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);
@@ -187,7 +195,7 @@ void WorkerCoordinator::release_here(Instant now, std::vector<Decision>& release
   Worker& worker = *workers_.front();
   lanes_.poll(now);
   release(now);
-  for (bool again = worker.has_releases(); again; again = worker.has_releases()) {
+  for (bool again = worker.has_releases() || worker.has_waiters(); again; again = worker.has_releases()) {
     const std::size_t before = released.size();
     released.resize(before + std::min(worker.held(), 4 * kRun));
     released.resize(before + worker.release(now, std::span(released).subspan(before)));
@@ -247,7 +255,9 @@ void WorkerCoordinator::land(Instant now) {
 Instant WorkerCoordinator::next_deadline() const {
   if (!threaded_) {
     const Instant rested = usage_.kept_books().empty() ? kNever : rests_checked_ + kIdlePoll;
-    return workers_.front()->has_releases() ? kLongAgo : std::min(lanes_.next_deadline(), rested);
+    const Worker& worker = *workers_.front();
+    const Instant retry = worker.has_waiters() ? served_at_ + kBusyPoll : kNever;
+    return worker.has_releases() ? kLongAgo : std::min({lanes_.next_deadline(), rested, retry});
   }
   if (behind_) return served_at_;
   const bool busy = flying_ > 0 || last_packet_of_workers() + kIdleAfter > served_at_;
