@@ -1,4 +1,4 @@
-# Open: an encrypted tunnel's device takes packets past the caps
+# an encrypted tunnel's device takes packets past the caps
 
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
@@ -15,3 +15,5 @@
 **What was not built.** The inner address could pay at the tunnel's device. But nothing there tells whether the outer packet crosses an attached device, so a member behind another router would pay twice.
 
 For the same reason the gap is not narrowed. A customer's tunnel and an uplink's can both carry packets to either side of the router. Any UDP or ESP of the router's own at an attached device could be the outer packet, and DNS would pass for it. The daemon would have to read each kind of tunnel's far ends, and their routes.
+
+**Since 0.6.0.** Such a device can now be [a port](../ports.md), an uplink polices what it carries, and `status` names one that hides a member. Rows with `wireguard` and `xfrm` in `test_attach_layouts.py` test that.

@@ -15,3 +15,5 @@
 **Open.** By reading, floods of several customers at once still push records out. So does a customer's own flood, of many flows or at a bridge's port.
 
 The fourth place was at first spared only while its record counted as needed, which is 4 s, so a flood of 6 s cost 15 of the 20 packets. It is now spared until its packet has been seen to leave. That flood then cost none in two runs, and one packet in a third. By reading, a later packet of the waiting flow itself takes the place. `test_known_issue_they_outlast_it_*` allow half to be lost.
+
+**Since 0.6.0.** The records that a flood displaced went with [the design](../ports.md), and so did their tests.

@@ -32,3 +32,5 @@ Watching earlier at first cost the gap for a port that joins a flowtable later, 
 - an attached VLAN device above a bridge with `vlan_filtering`, from an untagged port: `test_known_issue_or_a_vlan_whose_tag_a_bridge_adds`;
 - by reading, such a bridge itself, towards an untagged port, if it has VLAN devices. Sent through the bridge, the frame might land in the wrong VLAN;
 - by reading, an attached VLAN inside another.
+
+**Since 0.6.0.** The layouts that leaked are now [refused](../port-devices.md#flowtables). Rows with `flowtable` in `test_attach_layouts.py` test that.

@@ -21,3 +21,5 @@
 - the packet came in with a hop limit one above the tunnel's own.
 
 The last segment of an offloaded packet is billed as a full one if it has to be cut too.
+
+**Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `ipsec_to_peer` in `test_attach_layouts.py`.

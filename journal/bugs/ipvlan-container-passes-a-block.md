@@ -1,6 +1,6 @@
 # A container's ipvlan passes caps and blocks
 
-**Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator. It is open.
+**Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
 **How it shows.** A container on an ipvlan of the attached card sent a member 714 of 714 packets at twice the cap, and 44 of 44 past a block. The bill was 0, with no gap. With the server dead, both ways passed.
 
@@ -9,3 +9,5 @@
 **Considered, and not built.** Going by the source address alone would cap a transparent proxy, and silence an address that the router gets while no daemon runs. Limiting that to cards with ipvlans needs a list of those, and one in another namespace adds no link address to the card's.
 
 **Test.** `Ipvlans.test_known_issue_*` in `tests/network/test_attach_modules.py`. It skips on the tests' kernel, and shows the bug in the emulator. A macvlan is policed.
+
+**Since 0.6.0.** [An uplink](../ports.md) now polices containers on its ipvlans, as the rows with `ipvlan` in `test_attach_layouts.py` show.

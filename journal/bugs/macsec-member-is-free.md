@@ -1,4 +1,4 @@
-# Open: MACsec over an attached card takes packets past the caps
+# MACsec over an attached card takes packets past the caps
 
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
@@ -9,3 +9,5 @@
 **Test.** `test_known_issue_blocks_a_member_behind_macsec_*` shows it, and that attaching that device stops both ways. It skips on a kernel without MACsec.
 
 **What was not built.** A server could refuse such a card, as it does a bond's port. But one whose MACsec carries only an uplink or its control traffic would then stop at its upgrade. A gap would take one more look-up at every Ethernet exit.
+
+**Since 0.6.0.** A server now [refuses such a card](../port-devices.md#one-table), and closes a MACsec device that comes later. Rows with `macsec` in `test_attach_layouts.py` test that.

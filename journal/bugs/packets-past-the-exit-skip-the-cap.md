@@ -20,3 +20,5 @@ A group's count also begins only once the daemon has seen the other program. Bur
 
 **What was tried.** A build kept the group's count on every device, so that it need not wait for the daemon. The suites of members and exits passed with it. It was left out, because by reading a few fragments that the firewall drops would then make a group's others pay twice on any router.
 The rest is reasoning. A flow could leave a paid deposit in place of this allowance, but many flows could save theirs up. Paying both caps at the entry has no leak, but would charge the destination for what the firewall drops.
+
+**Since 0.6.0.** A source now pays [at its port](../ports.md), whatever follows: `test_a_source_pays_for_what_another_program_*`.

@@ -7,3 +7,5 @@
 **Cause,** by reading. A packet pays again only if it is [two ticks late](../attached-exits.md) at its exit, which is up to 8 ms at 250 Hz. That and a share's burst of 2 ms use up the whole 1%. A kernel with 100 Hz, or a virtual machine whose ticks lag, can then pass it. The two failures left no record that proves this.
 
 **Not tried.** A finer clock would make more packets late, and each of those pays twice. That change was too large for the time that was left. The test is unchanged, and no expected failure provokes the bug.
+
+**Since 0.6.0.** The cap is now defined [at the port](../ports.md#what-was-given-up), so a wait for ARP is no longer made up for at all.

@@ -26,3 +26,5 @@ The commit "Leave only a source's charge to the next router..." closed the first
 **At the second router's own address.** The tester of the routers' fixes (a model) had the second router take a member's upload at an address on `lo`, and pass it on by NAT. 749,000 bytes were billed twice with no gap, since the first router [no longer marks](fellow-own-packets-mark-all-bills.md) what is for such an address. Only the second can tell that from a ping, so it now marks the gap itself. Routers also tell each other the link addresses of their other devices. The entry notes a member whose packet has come from one of those for the machine, and an exit marks the second if such a packet leaves. `test_known_issue_a_packet_pays_once_though_the_second_passes_it_on_*` requires that gap, and `test_nor_does_what_stays_at_such_an_address_*` that a packet which stays makes none.
 
 By reading, that marks a sound bill if no router has billed the member before, as the first does not say whether it has. Exempting only the link's own address again would have let one ping mark every bill.
+
+**Since 0.6.0.** With [ports](../ports.md) the routers no longer tell each other their addresses, so the double bill is open, and has no gap.
