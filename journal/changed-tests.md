@@ -498,3 +498,33 @@ Two testers of the latest fixes and a reviewer (all models) checked these change
 The reviewer found that stricter in what it covers, and asked for 99%. On crowded cores up to 4.5% of the turns were empty, so it stays. Why the queue empties at those moments is not traced.
 
 `StatusPage.ShowsTheTrafficOfAnUnlimitedDirection` failed the next full run. The page said `cap 10 Mbps, then unlimited`, which was true: its period began a second before the test lifted the cap. The test had assumed that the period begins after that. It now takes either heading, and matches it whole. Nobody else has checked this.
+
+## With ports
+
+A model that wrote none of the source went through every test of attached servers when [ports](ports.md) replaced the old
+design. It built the one table of `test_attach_layouts.py` against release 0.5.0 first. That release passed the 30 rows of
+routers, bridges and filters that it was given. It failed those of a hypervisor's attached bridge, an attached uplink, an
+unlisted guest, a guest that is missing at the start, and MACsec over an attached card.
+
+| tests that went | why | what took their place |
+| --- | --- | --- |
+| The 20 rows of the old judge, and `test_attach_modules.py` | They had one direction each, and no block | The table has both directions, a block and `status`. It drops nothing at the firewall, and lacks the rows for frames to other hosts and for forged sources |
+| Uploads that the firewall, a missing route or a second member's cap drops are not billed | They now are | `test_a_members_port_bills_the_uploads_*`, `test_an_uplink_bills_the_downloads_*`. Between members, the destination's bill is exact, and the source's lies between what arrived and what was sent |
+| The source's cap holds after waits for ARP, reassembly or a second member, and pays for the router's fragments. A flood to a blocked member costs its sender nothing. Both ends are told of a drop | The cap holds at the port. They had 200%, 118%, 101.1% and 102% | Nothing |
+| Mirrors and the firewall's copies pay nothing at an attached device | A copy that crosses a port pays | Rows with `mirror`, to another device |
+| Records that outlast a flood, batches that skip an exit, packets that come in by a bridge's port again, gaps for a macvlan's sibling, unproved exits, a stand-in for IPsec's headers | They tested parts that are gone | `test_a_source_pays_for_what_another_program_*`, and the rows with `ipsec` and `srv6` |
+| Gaps for two routers on one attached link | The routers no longer tell each other their addresses | One known issue, for the double bill |
+| A running 0.4.0 that tells a successor nothing | No release after 0.5.0 takes over from it | Nothing |
+
+| tests that changed | how |
+| --- | --- |
+| Eight of a queue's or a driver's losses at `wan0` | That is now an uplink, so that it is still the port. The limits are the same |
+| An incoming program in front is capped at the exit | **Weaker**: it passes until the daemon has moved it, and that whole time must be a gap |
+| A guest's datagram that is left to be cut, a tunnel's ICMP error, a full cap from a bridge to a narrow link | **Worse than 0.5.0**, so each is now a known issue with a bound |
+| Three nested tunnels, and a device that takes no program | What they lose is now billed |
+| Pseudowires that begin like IP, and a silent new container | Known issues that became plain tests |
+| Lower bounds in `expect_full_cap()`, and eight more | They are not judged on a host that was measured to be starved |
+
+Of the testers' 34 scripts about routers, five stop passing only because a packet that is dropped behind a members' port is
+billed: `bridge-with-a-queue-bills-drops`, `mirror-takes-the-bill`, `outgoing-ifb-hides-its-queue`, `tunnel-hides-the-uplink`
+and `veth-between-bridges`. Their caps hold, at 99.9 to 100%.

@@ -201,23 +201,22 @@ class Guests(RouterTest):
             eventually(lambda: 12 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
 
     def test_known_issue_a_full_cap_at_an_attached_bridge_passes_whole_datagrams_to_a_narrow_uplink(self):
-        """It shows only with br_netfilter. With the bridge's port attached instead, they pass."""
+        """It shows only with br_netfilter. At first the bridge's port is attached, and they pass."""
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])
         on_router("ip link set wan0 mtu 1300", "sysctl -e -w net.bridge.bridge-nf-call-iptables=1")
         run("sysctl -w net.ipv4.ip_no_pmtu_disc=1", "customer")
-        self.router.write_region(["br0"])
         self.start()
+        with Flow(MEMBERS[0], 2 * CAP) as flow, floor(self):
+            since = time.time() + 1
+            eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 15)
+        self.router.write_region(["br0"])
+        self.router.replace_server()
         with Flow(MEMBERS[0], 2 * CAP) as cut:
             time.sleep(3)
         self.assertTrue(0 < fullest_second(cut) <= STRICT * CAP)
         if fullest_second(cut) <= 0.9 * CAP:
             print(f"Known issue of a narrow uplink shows: it passed {fullest_second(cut) / CAP:.0%}")
-        self.router.write_region(["lan0"])
-        self.router.replace_server()
-        with Flow(MEMBERS[0], 2 * CAP) as flow, floor(self):
-            since = time.time() + 1
-            eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 15)
 
     def test_a_stopped_server_forwards_nothing_to_a_new_port_of_a_bridge(self):
         self.lay(cap=None)

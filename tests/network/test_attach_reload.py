@@ -65,7 +65,7 @@ class Reload(RouterTest):
         self.lay("10Gbps", {"LD_PRELOAD": no_tcx})
         self.addCleanup(self.stop_reloaded_server)
         with self.server_paused():
-            run("ip link add old up type ifb", "router")
+            run("ip link add old up type veth", "router")
             run("tc qdisc add dev old ingress", "router")
         number = re.search(r" id (\d+)", run("tc filter show dev wan0 egress", "router"))[1]
         run(f"tc filter add dev old ingress prio 1 bpf da pinned {PINS}/program-{number}", "router")
