@@ -9,7 +9,7 @@ if(TIDEGATE_TESTS_RACES)
   file(GLOB packet_path CONFIGURE_DEPENDS ../enforce/*.cpp ../policy/*.cpp ../datapath/*.cpp ../packet/*table*.cpp)
   add_executable(worker_races_test ${packet_path} ../packet/quiescence.cpp packet_outcomes.cpp held_addresses.cpp
                                    classifier.cpp held_lines.cpp slot_rests.cpp talker_sampler.cpp usage_tally.cpp worker.cpp
-                                   worker_coordinator.cpp
+                                   worker_coordinator.cpp worker_releases.cpp
                                    ${PROJECT_SOURCE_DIR}/tests/node/worker_test.cpp)
   target_include_directories(worker_races_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_options(worker_races_test PRIVATE -fsanitize=thread)

@@ -43,7 +43,9 @@ void log_for_protobuf(google::protobuf::LogLevel /*level*/, const char* /*file*/
 // the program share, save a twelfth of a wake-up. Kernels and file systems that cannot make them refuse.
 void use_huge_pages(void* code, std::size_t length) {
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1.
-  madvise(code, length, kCollapse);
+  constexpr std::size_t kHugePage = 2 << 20;
+  // Each call waits for every core of the machine, even if the range is too short for such a page.
+  if (length >= kHugePage) madvise(code, length, kCollapse);
 }
 
 // A page of code that had to be read from a slow disk would stall the loop, and traffic with it. So each is
