@@ -12,6 +12,7 @@
 #include "config/state/machine.h"
 #include "config/state/region_limits.h"
 #include "consensus/replica.h"
+#include "lease/timing.h"
 #include "node/allocator_node.h"
 #include "node/fleet_health.h"
 #include "node/upgrade.h"
@@ -134,6 +135,11 @@ void add_shards(const FleetStatus& fleet, Json& allocator) {
                        {"busy", std::round(1000 * thread.busy) / 1000}});
 }
 
+std::string far_servers_problem(const std::string& self) {
+  return fmt::format("over {} ms from {}, so customers may get too little there",
+                     lease::kQuickRoundTrip / 1ms, self);
+}
+
 std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
   std::vector<std::string> problems = overview.host_problems;
   const std::string self = to_string(overview.fleet.self);
@@ -218,9 +224,13 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   name_those(servers, "leased but not ready", [](const Json& node) {
     return node["state"] == "active" && node["lease"] == "leased" && node["ready"] == false;
   });
-  name_those(servers, "cannot write to their disks, so usage and changes are at risk", [&](const Json& node) {
-    return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).disk_fails;
-  });
+  const auto name_flagged = [&](bool FleetServer::* flag, std::string_view what) {
+    name_those(servers, what, [&](const Json& node) {
+      return seen(overview.fleet, parse_node_id(node["id"].get<std::string>()).value_or(NodeId{})).*flag;
+    });
+  };
+  name_flagged(&FleetServer::is_far, far_servers_problem(self));
+  name_flagged(&FleetServer::disk_fails, "cannot write to their disks, so usage and changes are at risk");
   for (const FleetServer& server : overview.fleet.servers) {
     std::string text = server.port_fault;  // Devices' names may hold any bytes.
     std::ranges::replace_if(text, std::not_fn(absl::ascii_isprint), '?');
@@ -275,7 +285,7 @@ absl::Status get_status(const HostProblems& host_problems, const HostProblems& h
   return absl::OkStatus();
 }
 
-Json describe_rollout(const FleetStatus& fleet, ConfigVersion version) {
+Json describe_rollout(const FleetStatus& fleet, const Region& region, ConfigVersion version) {
   std::size_t servers = 0;
   std::vector<std::string> stragglers;
   for (const FleetServer& server : fleet.servers) {
@@ -286,7 +296,8 @@ Json describe_rollout(const FleetStatus& fleet, ConfigVersion version) {
   return {{"version", version},
           {"applied", servers - stragglers.size()},
           {"servers", servers},
-          {"stragglers", stragglers}};
+          {"stragglers", stragglers},
+          {"binding", is_binding(fleet, region, version)}};
 }
 
 absl::Status get_rollout(const NodeLink& link, const Request& request, const Reply& reply) {
@@ -300,8 +311,8 @@ absl::Status get_rollout(const NodeLink& link, const Request& request, const Rep
       reply(http::error_response(absl::UnavailableError("this replica is catching up")));
       return;
     }
-    reply(deferred_json([fleet = node.status(now), version] {
-      return describe_rollout(fleet, version.value_or(fleet.version));
+    reply(deferred_json([fleet = node.status(now), region = node.region(), version] {
+      return describe_rollout(fleet, region, version.value_or(fleet.version));
     }));
   };
   link.peek([link, reply, version, answer](Instant now, AllocatorNode& node) {

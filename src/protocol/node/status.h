@@ -56,6 +56,7 @@ struct FleetServer {
   bool vouched = false;
   std::uint64_t applied_version = 0;
   std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
+  std::uint64_t recorded_version = 0;  // It does not go back behind this after a reboot.
   Override override;
   Duration idle{};  // How long it has been cordoned with no packet arriving.
   bool disk_fails = false;
@@ -63,6 +64,7 @@ struct FleetServer {
   OutagePolicy policy_in_use = OutagePolicy::kStop;
   std::optional<Level> newest_level;  // That its program knows, if it has been heard lately.
   bool is_reached = false;            // By any replica, as far as each has lately said.
+  bool is_far = false;  // Its round trip to this replica has lately been longer than the floor allows.
 };
 
 // One of the threads that a replica may use for slices.

@@ -12,6 +12,18 @@ struct Feature {
 
 [[nodiscard]] constexpr bool has(Level level, Feature feature) { return level >= feature.since; }
 
+// The log of events says when traffic or nodes were not watched.
+inline constexpr Feature kUnknownSpanEvents{kThirdLevel};
+
+// Books list the processes that have worked on them, so that a server can tell its own region from a clone.
+inline constexpr Feature kBookRuns{kThirdLevel};
+
+// The record of a cold start says by how much the wall clocks contradict it.
+inline constexpr Feature kCheckedColdStarts{kThirdLevel};
+
+// An owner's answer for `explain` names the servers that were too far from it, as strandings with key 0.
+inline constexpr Feature kFarServersInDetail{kThirdLevel};
+
 // An attached server's heartbeats say in words what is wrong with its ports.
 inline constexpr Feature kNamedPortFaults{kThirdLevel};
 

@@ -45,8 +45,10 @@ struct ServerRecord {
   unsigned reminders = 0;  // Sent since it was last known to be awake.
   std::uint64_t version = 0;
   std::uint64_t prepared_version = 0;
+  std::uint64_t recorded_version = 0;
   std::uint32_t grade = 0;  // Of its path to this replica.
   bool close = false;
+  std::uint32_t distant_beats = 0;  // Heartbeats in a row that told of a slow answer.
   LeaseState lease_state = LeaseState::kStarting;
   Duration idle{};
   bool disk_fails = false;
