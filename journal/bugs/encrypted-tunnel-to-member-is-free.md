@@ -1,4 +1,6 @@
-# Open: an encrypted tunnel's device takes packets past the caps
+# An encrypted tunnel's device took packets past the caps
+
+**Since [ports](../port-devices.md):** Such a device can be a port. If it is none, a member beyond it makes a gap and `status` names it, unless it has a default route. A member pays at the port for the outer packets. The rest of this page is about release 0.5.0.
 
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 

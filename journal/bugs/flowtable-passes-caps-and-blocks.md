@@ -1,5 +1,7 @@
 # A flowtable took packets past an attached bridge or VLAN
 
+**Since [ports](../port-devices.md):** The lower devices charge these packets themselves, and the open cases below are refused. The rest of this page is about release 0.5.0.
+
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
 **How it showed.** With a software flowtable on the cards below an attached bridge, 714 of 714 packets passed each way at twice the cap. An open flow passed a block, and a dead server. The bill was 0, with no gap. An attached VLAN's uploads did the same.

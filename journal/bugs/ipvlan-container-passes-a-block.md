@@ -1,6 +1,8 @@
-# A container's ipvlan passes caps and blocks
+# A container's ipvlan passed caps and blocks
 
-**Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator. It is open.
+**Since [ports](../port-devices.md):** Such containers are policed at the card, as one of the `uplinks`. The rest of this page is about release 0.5.0.
+
+**Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
 **How it shows.** A container on an ipvlan of the attached card sent a member 714 of 714 packets at twice the cap, and 44 of 44 past a block. The bill was 0, with no gap. With the server dead, both ways passed.
 

@@ -1,4 +1,6 @@
-# Open: MACsec over an attached card takes packets past the caps
+# MACsec over an attached card took packets past the caps
+
+**Since [ports](../port-devices.md):** A server refuses such a card, and closes a MACsec device that appears on it later. The rest of this page is about release 0.5.0.
 
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 

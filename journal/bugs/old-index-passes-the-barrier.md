@@ -1,5 +1,7 @@
 # A device that returns with its old index passes the barrier
 
+**Since [ports](../port-devices.md):** The next start marks that time as a gap, also in a bridge. The rest of this page is about release 0.5.0.
+
 **Found by** the tester of routers (a model).
 
 **How it showed.** While no daemon ran, a device that was made anew with its old index forwarded without caps. Before Linux 6.6, so does one that has been in another namespace.

@@ -1,5 +1,7 @@
 # Open: a packet pays twice if it crosses an attached link between two routers
 
+**Since [ports](../port-devices.md):** Routers no longer tell each other their addresses, so the double bill has no gap. The rest of this page is about release 0.5.0.
+
 **Found by** the tester of routers (a model). Release 0.4.0 has it.
 
 **How it showed.** Two routers were attached to one LAN, and the first routed by the second across it. The bill was doubled, with no gap, and a full cap of 20 Mbps passed 4.8 to 6.5.
