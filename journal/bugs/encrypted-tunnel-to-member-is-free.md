@@ -1,4 +1,6 @@
-# an encrypted tunnel's device takes packets past the caps
+# An encrypted tunnel's device took packets past the caps
+
+**Since [ports](../port-devices.md):** Such a device can be a port. If it is none, a member beyond it makes a gap and `status` names it, unless it has a default route. A member pays at the port for the outer packets. The rest of this page is about release 0.5.0.
 
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
@@ -15,5 +17,3 @@
 **What was not built.** The inner address could pay at the tunnel's device. But nothing there tells whether the outer packet crosses an attached device, so a member behind another router would pay twice.
 
 For the same reason the gap is not narrowed. A customer's tunnel and an uplink's can both carry packets to either side of the router. Any UDP or ESP of the router's own at an attached device could be the outer packet, and DNS would pass for it. The daemon would have to read each kind of tunnel's far ends, and their routes.
-
-**Since 0.6.0.** Such a device can now be [a port](../ports.md), an uplink polices what it carries, and `status` names one that hides a member. Rows with `wireguard` and `xfrm` in `test_attach_layouts.py` test that.

@@ -1,5 +1,7 @@
 # A flowtable took packets past an attached bridge or VLAN
 
+**Since [ports](../port-devices.md):** The lower devices charge these packets themselves, and the open cases below are refused. The rest of this page is about release 0.5.0.
+
 **Found by** the tester of routers (a model), on Debian's Linux 6.12 in an emulator.
 
 **How it showed.** With a software flowtable on the cards below an attached bridge, 714 of 714 packets passed each way at twice the cap. An open flow passed a block, and a dead server. The bill was 0, with no gap. An attached VLAN's uploads did the same.
@@ -32,5 +34,3 @@ Watching earlier at first cost the gap for a port that joins a flowtable later, 
 - an attached VLAN device above a bridge with `vlan_filtering`, from an untagged port: `test_known_issue_or_a_vlan_whose_tag_a_bridge_adds`;
 - by reading, such a bridge itself, towards an untagged port, if it has VLAN devices. Sent through the bridge, the frame might land in the wrong VLAN;
 - by reading, an attached VLAN inside another.
-
-**Since 0.6.0.** The layouts that leaked are now [refused](../port-devices.md#flowtables). Rows with `flowtable` in `test_attach_layouts.py` test that.
