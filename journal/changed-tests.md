@@ -518,7 +518,7 @@ unlisted guest, a guest that is missing at the start, and MACsec over an attache
 
 | tests that changed | how |
 | --- | --- |
-| Eight of a queue's or a driver's losses at `wan0` | That is now an uplink, so that it is still the port. The limits are the same |
+| Nine of a queue's or a driver's losses at `wan0` | That is now an uplink, so that it is still the port. The limits are the same |
 | An incoming program in front is capped at the exit | **Weaker**: it passes until the daemon has moved it, and that whole time must be a gap |
 | A guest's datagram that is left to be cut, a tunnel's ICMP error, a full cap from a bridge to a narrow link | **Worse than 0.5.0**, so each is now a known issue with a bound |
 | Three nested tunnels, and a device that takes no program | What they lose is now billed |

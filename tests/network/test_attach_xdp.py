@@ -294,7 +294,9 @@ class InTheDriver(XdpTest):
 
     def test_known_issue_does_not_bill_what_the_outgoing_driver_refuses(self):
         """It must be a gap, though the router itself sends more there than is lost."""
-        self.lay("unlimited")
+        self.lay(cap=None)
+        self.router.write_region([], uplinks=["wan0"], xdp=DEVICES)
+        self.start("unlimited")
         self.expect_path(OUTSIDE[0], "driver")
         time.sleep(3)
         billed, gaps = self.billed("egress"), self.gap_seconds()
