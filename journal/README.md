@@ -26,6 +26,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [fairness](fairness.md): Servers list their addresses' rates, and each address earns credit at one fair rate.
 - [minimums](minimums.md): An address's minimum is set aside before the fair rate, and only the owner is configured with it.
 - [tcp](tcp.md): TCP gets a queue, its queue counts as demand, and sparse flows pass it.
+- [fast-tcp](fast-tcp.md): On large caps TCP waits in front of an open lane, which beat early drops and the control thread's queue.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more. **Partly superseded** by [joint-datagrams](joint-datagrams.md).
 - [joint-datagrams](joint-datagrams.md): All of an allocator's threads share one datagram with each server, and where the bytes go.
@@ -52,6 +53,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [pauses](pauses.md): An admitted packet has a deadline, in case the process is paused before it is sent.
 - [stopped-clocks](stopped-clocks.md): Reminders tell a paused virtual machine that its clock has stood still.
 - [outage-policy](outage-policy.md): When a server goes by the region's standing policy, when it is ready, and why those seconds are gaps.
+- [binding-changes](binding-changes.md): A saved change is called binding only once every server has it, and enough have it on their disks.
 - [planned-stop](planned-stop.md): A server fails readiness before it stops forwarding, and how BIRD follows that.
 
 ## Configuration and storage
@@ -98,6 +100,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 ## Billing and explanations
 
 - [events](events.md): Rates are swept from one recorded second, and events are kept in the replicated state.
+- [final-events](final-events.md): A cap's events come from recorded seconds alone, up to a mark in the log.
 - [foreign-usage](foreign-usage.md): Why the operator decides on usage that a server recorded in another region.
 - [telemetry](telemetry.md): Where usage is kept, and how bills stay exact through faults.
 - [top-talkers](top-talkers.md): The busiest addresses are found by sampling, at a rate for each cap.

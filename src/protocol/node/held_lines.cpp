@@ -55,6 +55,7 @@ Ticket HeldLines::add(const PacketHeader& header, const Charge& charge, const Cu
   const Ticket ticket = take_slot(packets_, free_tickets_);
   packets_[ticket] = {header, line};
   count(line->customers, 1);
+  bytes_ += header.length;
   return ticket;
 }
 
@@ -63,10 +64,12 @@ void HeldLines::wait(Ticket ticket) {
   (line.first_waiting == kNone ? line.first_waiting : packets_[line.last_waiting].next_waiting) = ticket;
   line.last_waiting = ticket;
   ++line.waiting;
+  line.waiting_tcp += packets_[ticket].header.is_tcp() ? 1 : 0;
   if (!std::exchange(line.listed, true)) with_waiters_.push_back(&line);
 }
 
 void HeldLines::stop_waiting(Line& line) {
+  line.waiting_tcp -= packets_[line.first_waiting].header.is_tcp() ? 1 : 0;
   line.first_waiting = packets_[line.first_waiting].next_waiting;
   --line.waiting;
   if (line.abandoned) --abandoned_;
@@ -80,6 +83,7 @@ void HeldLines::abandon(Line& line) {
 
 void HeldLines::remove(Ticket ticket) {
   free_tickets_.push_back(ticket);
+  bytes_ -= packets_[ticket].header.length;
   count(packets_[ticket].line->customers, -1);
   close_if_empty(*packets_[ticket].line);
 }

@@ -8,7 +8,9 @@
 #include "base/status.h"
 #include "lease/terms.h"
 #include "telemetry/billing/recovery/run_announcer.h"
+#include "telemetry/events/unknown_traffic.h"
 #include "telemetry/explain/other_ends.h"
+#include "wire/features.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -108,8 +110,9 @@ void Hub::note_strandings(Instant now, std::span<const Stranding> strandings) {
   }
 }
 
-void Hub::note_watched(Second second) {
-  if (clock_.is_set()) survive(complain_, [&] { held_events_.note_watched(second); });
+void Hub::note_far_servers(Instant now, const std::vector<NodeId>& servers) {
+  if (clock_.is_set())
+    survive(complain_, [&] { strandings_.note_far_servers(clock_.second_at(now), servers); });
 }
 
 void Hub::store_held_events(const wire::EventLogImage& events) {
@@ -151,7 +154,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
 
 wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   if (question.has_time()) return clock_.answer(now);
-  if (question.has_detail()) return strandings_.answer(question.detail());
+  if (question.has_detail()) return strandings_.answer(question.detail(), has(level_, kFarServersInDetail));
   if (question.has_holder()) return members_.answer(question.holder());
   wire::Answer answer = reconciler_.answer(question);
   if (!answer.has_inventory()) return answer;
@@ -264,11 +267,12 @@ void Hub::explain_seconds(Instant now, Serial serial, Span span, Done<Explanatio
   Inquiry inquiry = to_servers(question);
   inquiry.timeout = patience_for(question);
   for (const NodeId peer : peers_) inquiry.questions[peer] = question;
-  std::vector<NodeId> asked = servers_;
-  asked.insert(asked.end(), peers_.begin(), peers_.end());
+  const std::vector<NodeId> asked = servers_;
 
   ask_for_explain(now, std::move(inquiry), [=, this, done = std::move(done)](Instant at, Answers answers) {
-    if (!survive(complain_, [&] { answers[self_] = {at, strandings_.answer(question.detail())}; })) {
+    if (!survive(complain_, [&] {
+          answers[self_] = {at, strandings_.answer(question.detail(), /*with_far_servers=*/true)};
+        })) {
       return done(storage_failure());
     }
     Explanation explanation = telemetry::explain(span, asked, answers, book_.accounts());
@@ -357,46 +361,17 @@ void Hub::rates(Instant now, std::optional<Second> second, const RateQuery& quer
 void Hub::losing_caps(Instant now, Second second, Swept done) {
   sweep(now, gatherer_, sweep_of(now, second, /*only_losing=*/true),
         [this, done = std::move(done)](Instant at, Rates rates, std::size_t lines) {
-          rates.hides_traffic = hides_traffic(rates);
+          if (!survive(complain_, [&] { find_unknown_traffic(rates, servers_, book_); }))
+            rates.unknown = rates.missing;
           done(at, std::move(rates), lines);
         });
 }
 
 Second Hub::skip_downtime(Second second) {
   const Second start = interval_of(second);
-  const auto is_booked = [&](NodeId server) {
-    const auto account = book_.accounts().find(server.index);
-    return account != book_.accounts().end() && account->second.until >= start + kInterval;
-  };
-  bool is_empty = std::ranges::any_of(servers_, is_booked) &&
-                  std::ranges::all_of(
-                      servers_, [&](NodeId server) { return is_booked(server) || silent_.contains(server); });
-  const auto has_run = [](const auto& part) { return part.second.recorded.any(); };
-  const auto look = [&] { is_empty = std::ranges::none_of(book_.coverage(start).parts(), has_run); };
-  return is_empty && survive(complain_, look) && is_empty ? start + kInterval : second;
-}
-
-// A server that runs makes a statement in every interval.
-bool Hub::hides_traffic(const Rates& rates) {
-  const ServerAccounts& accounts = book_.accounts();
-  std::optional<Coverage> coverage;
-  const auto was_off = [&](NodeId server) {
-    if (!coverage) survive(complain_, [&] { coverage = book_.coverage(interval_of(rates.second)); });
-    const Coverage::Part part = coverage ? coverage->part(server.index) : Coverage::Part{};
-    return (part.idle & ~part.recorded & ~part.doubted).test(rates.second % kInterval);
-  };
-  const auto may_have_run = [&](NodeId server) {
-    if (!accounts.contains(server.index)) return true;
-    const ServerAccount& account = accounts.at(server.index);
-    const Second until = std::max(account.began, account.until) + (account.stopped ? 0 : kInterval);
-    return Span{account.began, until}.contains(rates.second) &&
-           (rates.second >= account.until || !was_off(server));
-  };
-  const auto has_left_since = [&](const auto& entry) {
-    return Span{entry.second.began, entry.second.served_until()}.contains(rates.second) &&
-           std::ranges::count(servers_, server_id(entry.first)) == 0;
-  };
-  return std::ranges::any_of(rates.missing, may_have_run) || std::ranges::any_of(accounts, has_left_since);
+  bool is_empty = false;
+  survive(complain_, [&] { is_empty = is_downtime(start, servers_, silent_, book_); });
+  return is_empty ? start + kInterval : second;
 }
 
 std::string Hub::name_of(Serial serial) {
@@ -409,17 +384,21 @@ std::string Hub::name_of(Serial serial) {
 // A second that cannot be judged yet gives way to the newest that can.
 void Hub::finish_busiest(Instant now, Second second, const Answers& answers,
                          const std::vector<Suspect>& suspects) {
-  const auto conclude = [=, this](Instant at, const CapSums& excused, bool is_early, std::size_t) {
+  const auto conclude = [=, this](Instant at, const CapSums& judged, bool is_early, std::size_t) {
     if (is_early && busiest_.second < second - kSecondsAround)
       return ask_for_busiest(at, second - kSecondsAround);
-    if (!is_early) busiest_ = rank_busiest(second, answers, excused, suspects);
+    if (!is_early) busiest_ = rank_busiest(second, answers, judged, suspects);
     for (BusyCap& cap : busiest_.caps) cap.name = name_of(serial_of(cap.key));
     for (const Done<Busiest>& done : std::exchange(awaiting_busiest_, {})) done(busiest_);
   };
-  const auto has_counted = [](const auto& entry) { return entry.second.answer.busiest().recorded(); };
-  if (std::ranges::count_if(answers, has_counted) < std::ssize(servers_))
-    return conclude(now, sums_of(answers), /*is_early=*/false, 0);
-  excuse_bursts(now, gatherer_, sweep_of(now, second), sums_of(answers), conclude);
+  SweepOrder order = sweep_of(now, second);
+  bool is_whole = true;
+  for (const NodeId server : servers_) {
+    if (answers.contains(server) && answers.at(server).answer.busiest().recorded()) continue;
+    is_whole = false;
+    order.silent.insert(server);
+  }
+  judge_sums(now, gatherer_, order, sums_of(answers), is_whole, conclude);
 }
 
 }  // namespace tidegate::telemetry
