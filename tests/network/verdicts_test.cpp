@@ -110,6 +110,7 @@ class Verdicts : public ::testing::Test {
     shared_.has_uplinks = false;
     shared_.gives_receipts.set(false);
     shared_.stray_device = 0;
+    for (Published<Entrance>& entrance : shared_.entrances) entrance.set({});
     for (const std::uint32_t device : devices) program->forget({static_cast<int>(device)});
   }
 
@@ -203,6 +204,26 @@ TEST_F(Verdicts, EachEndPaysOnceBetweenTwoMembersPorts) {
   EXPECT_THAT(
       send({{program->port_in, kMember, kOtherMember}, {program->port_out, kMember, kOtherMember, 1}}),
       has({kPassed, kPassed}, {{egress(kFirst), kLength}, {ingress(kSecond), kLength}}));
+}
+
+TEST_F(Verdicts, AMembersAddressAtAnotherPortPaysOnlyOnceItsPacketsLeave) {
+  describe(1, kBridged);
+  shared_.has_several_ports.set(true);
+  std::ignore = send({{program->port_in, kOtherMember, kOutside, 0}});
+  const Hop forged{program->port_in, kOtherMember, kOutside, 1};
+  EXPECT_THAT(send({forged}), has({kPassed}));
+  EXPECT_THAT(send({forged, {program->side_out, kOtherMember, kOutside, 2}}),
+              has({kPassed, kPassed}, {{egress(kSecond), kLength}}));
+  EXPECT_THAT(send({forged}), has({kPassed}, {{egress(kSecond), kLength}})) << "it has moved there";
+}
+
+TEST_F(Verdicts, WhatGoesIntoATunnelLooksToTheLastReleaseLikeALostNote) {
+  describe(1, kInner | kWraps);
+  EXPECT_EQ(send({{program->side_out, kOutside, kOutside, 1}}).time >> 56U, 0x74);
+  EXPECT_THAT(
+      send({{program->side_out, kOutside, kOutside, 1},
+            {.code = program->port_out, .source = kRouter, .destination = kMember, .is_forwarded = false}}),
+      has({kPassed, kPassed}, {{ingress(kFirst), kLength}}));
 }
 
 TEST_F(Verdicts, AnUplinkChargesTheOppositeEnds) {

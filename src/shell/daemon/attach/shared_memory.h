@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "daemon/attach/origin.h"
+#include "daemon/attach/sightings.h"
 #include "daemon/attach/traits.h"
 #include "datapath/bulletin.h"
 #include "datapath/lane_rules.h"
@@ -253,24 +254,6 @@ struct XdpRoute {
   bool operator==(const XdpRoute&) const = default;
 };
 
-// An address that does not fit in a packet's stamp. See bpf/stamps.h.
-struct StampedAddress {
-  Address address;
-  Published<std::uint32_t> needed_until;  // A tick of the kernel's timer. 0 if the place is empty.
-};
-
-// These two are for bpf/inner_prints.h.
-struct alignas(8) InnerPrint {
-  std::uint32_t print = 0;
-  std::uint16_t short_stamp = 0;
-  std::uint16_t tick = 0;
-
-  bool operator==(const InnerPrint&) const = default;
-};
-
-// Prints are dear, so none are kept while all packets out of the machine's tunnels have had their stamps.
-enum class PrintNeed : std::uint8_t { kNoTunnel, kUnknown, kNoneErased, kSomeMissing };
-
 struct SharedMemory {
   // Counts packets that go to the daemon, or that have come back.
   void add_away(CapState& cap, FlowHash flow, int packets) {
@@ -313,12 +296,14 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
-  Published<bool> has_closed_bills;  // At an orderly stop. Nothing that would be billed passes any more.
-  Published<bool> times_waits;       // See WaitGauge.
-  Published<bool> gives_receipts;    // Some queue is held up, or loses packets: see bpf/stamps.h.
-  Published<bool> traces_below;      // Some device below a port may lose packets: see bpf/departure.h.
-  Published<bool> has_wireguard;     // Ever.
-  Published<bool> is_retired;        // The programs have been replaced, but on devices that have moved away.
+  Published<bool> has_closed_bills;   // At an orderly stop. Nothing that would be billed passes any more.
+  Published<bool> times_waits;        // See WaitGauge.
+  Published<bool> gives_receipts;     // Some queue is held up, or loses packets: see bpf/stamps.h.
+  Published<bool> traces_below;       // Some device below a port may lose packets: see bpf/departure.h.
+  Published<bool> has_wireguard;      // Ever.
+  Published<bool> is_retired;         // The programs have been replaced, but on devices that have moved away.
+  Published<bool> has_several_ports;  // Packets have come in at another than `first_port`.
+  Published<std::uint32_t> first_port;
   Published<PrintNeed> print_need;
   bool has_uplinks;  // The ports face outside. Otherwise they face the members.
   std::uint32_t tap_threads;
@@ -357,6 +342,7 @@ struct SharedMemory {
 
   std::array<StampedAddress, kStampedAddresses> stamped_addresses;
   std::array<Published<InnerPrint>, 65'536> inner_prints;
+  std::array<Published<Entrance>, 65'536> entrances;  // By a hash of the source.
 
   UsageNotes usage;
 };

@@ -2,6 +2,7 @@
 
 #include "daemon/attach/bpf/allowance.h"
 #include "daemon/attach/bpf/departure.h"
+#include "daemon/attach/bpf/entrances.h"
 #include "daemon/attach/bpf/inner_prints.h"
 #include "daemon/attach/bpf/shortcuts.h"
 
@@ -72,6 +73,15 @@ extern "C" {
     return kDrop;
   if (const auto& frame = reinterpret_cast<Frame&>(*words); may_be_tunnel(frame)) keep_prints(*packet, frame);
   return kGoOn;
+}
+
+[[gnu::noinline]] int pass_off_entrance(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return kDrop;
+  auto& frame = reinterpret_cast<Frame&>(*words);
+  ShortStamp::put_on(*packet, frame, Direction::kEgress);
+  const Stamp stamp =
+      Stamp::of_address(Stamp::kUnpaid, frame, Direction::kEgress, port_number(packet->ifindex));
+  return stamp.put_on(*packet) ? kGoOn : kDrop;
 }
 
 // For a packet that comes in unpaid a second time. A wait here would cost it its tracked connection, or make
@@ -162,6 +172,8 @@ int come_in_at_port(Packet& packet) {
         may_stay_here(&packet, words_of(frame)) != 0)
       return pass_unpaid(&packet, words_of(frame));
     if (is_neighbour_discovery(packet, frame) && is_free(packet, frame, end)) return kGoOn;
+    if (!shared().has_uplinks && has_several_ports(packet) && is_off_entrance(&packet, words_of(frame)) != 0)
+      return pass_off_entrance(&packet, words_of(frame));
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
   if (payment.action != kGoOn || payment.cap == 0) return payment.action;

@@ -48,6 +48,7 @@ Step take_unpaid(Packet& packet, Frame& frame) {
   Address& address = frame.member(incoming_end());
   const bool keeps_own = shared().has_uplinks && slot_of(address) != kNoGroup;
   if (!keeps_own && !read_unpaid_address(packet, address)) return Step::kDrop;
+  prove_entrance(address, Stamp::on(packet));
   remove_stamps(packet);
   return Step::kCollect;
 }

@@ -49,17 +49,22 @@ extern "C" [[gnu::noinline]] int may_have_new_address(__sk_buff* packet, unsigne
          (address != 0 && place_of_own(address).get() == address);
 }
 
+[[nodiscard]] inline bool has_seen_guests(const Packet& packet) {
+  return wrapped_at(shared().exits, packet.ifindex).shares_link.get() || has_guests(packet.ifindex) != 0;
+}
+
 // Whether all that comes in at this port is for the machine, which can forward it only by an outgoing hook.
 [[nodiscard]] inline bool has_no_guests(const Packet& packet) {
-  const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
-  return has_guests(packet.ifindex) == 0 && !exit.shares_link.get() &&
-         has_trait(packet.ifindex, kOnlyOwnFrames);
+  return !has_seen_guests(packet) && has_trait(packet.ifindex, kOnlyOwnFrames);
 }
 
 // A new macvlan shows by its answers to ARP before the daemon finds it.
 inline void note_link_sender(Packet& packet) {
-  if (has_no_guests(packet) && !has_own_link_address(packet, LinkEnd::kSender))
-    wrapped_at(shared().exits, packet.ifindex).shares_link.set(true);
+  Published<bool>& shares_link = wrapped_at(shared().exits, packet.ifindex).shares_link;
+  if (!shares_link.get() && has_trait(packet.ifindex, kOnlyOwnFrames | kBridged) &&
+      !has_own_link_address(packet, LinkEnd::kSender) &&
+      link_address(packet, LinkEnd::kReceiver) % 2 == 0)  // A bridge's port greets others by its own address.
+    shares_link.set(true);
 }
 
 // Whether one of the machine's tunnels may have made it.

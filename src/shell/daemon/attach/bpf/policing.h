@@ -36,6 +36,19 @@ extern "C" {
                                            : parse(*packet, reinterpret_cast<Frame&>(*frame)));
 }
 
+// At a device without Ethernet headers. IPsec puts that of the outer packet before what it has unwrapped.
+[[gnu::noinline]] int has_outer_link_header(__sk_buff* packet) {
+  std::array<std::uint32_t, octets::kIpv4HeaderBytes / 4> ip{};
+  decltype(ip) later{};
+  if (call<BPF_FUNC_skb_load_bytes_relative>(packet, 0U, &ip, sizeof ip, unsigned{BPF_HDR_START_NET}) != 0 ||
+      !load(*packet, ETH_HLEN, later))
+    return 0;
+  std::uint32_t differences = 0;
+#pragma unroll
+  for (unsigned i = 0; i < ip.size(); ++i) differences |= ip[i] ^ later[i];
+  return differences == 0;
+}
+
 [[gnu::noinline]] int is_cap_blocked(unsigned cap) { return is_blocked(kTermsOf, cap) ? 1 : 0; }
 
 [[gnu::noinline]] int hand_over_apart(__sk_buff* packet, FrameWords* words, unsigned toll,
@@ -66,7 +79,10 @@ Frame& new_frame(CoreMemory& core) {
 }
 
 Content read(Packet& packet, Frame& frame) {
-  if (has_trait(packet.ifindex, kBare)) frame.ip_offset = frame.link_bytes = 0;
+  if (has_trait(packet.ifindex, kBare)) {
+    frame.link_bytes = 0;
+    frame.ip_offset = has_outer_link_header(&packet) != 0 ? ETH_HLEN : 0;
+  }
   if (try_parse_plain(packet, frame)) return Content::kIp;
   return static_cast<Content>(parse_frame(&packet, words_of(frame)));
 }

@@ -58,6 +58,8 @@ class Stamp {
     kRelease,  // It is on its way back from the daemon, and the stamp names its Release.
   };
 
+  static constexpr unsigned kMostPorts = 2047;
+
   explicit Stamp(std::uint64_t bits) : bits_(bits) {}
   [[nodiscard]] static Stamp on(const Packet& packet) { return Stamp(delivery_time(packet)); }
 
@@ -75,33 +77,39 @@ class Stamp {
     return {kRelease, random << kIndexBits | index % (1U << kIndexBits)};
   }
 
-  [[nodiscard]] static Stamp of_address(Kind kind, Frame& frame, Direction end) {
+  // For `port`, see entrances.h.
+  [[nodiscard]] static Stamp of_address(Kind kind, Frame& frame, Direction end, std::uint64_t port = 0) {
     const Address& address = frame.member(end);
-    if (address.family == Family::kIpv4) return {kind, static_cast<std::uint32_t>(address.low)};
+    const std::uint64_t way = (port & kMostPorts) << kPortAt;
+    if (address.family == Family::kIpv4) return {kind, way | static_cast<std::uint32_t>(address.low)};
     const std::uint64_t index = keep_address(words_of(frame), static_cast<unsigned>(end));
-    return {kind, kIsKept | check_of(address) | index % kStampedAddresses};
+    return {kind, kIsKept | way | check_of(address) | index % kStampedAddresses};
   }
 
+  // An empty one looks like a note of release 0.5.0, whose ports then drop what a tunnel has wrapped.
   [[nodiscard]] static Stamp of_receipt(const Frame& frame) {
     const std::uint64_t slots =
         std::uint64_t{group_of(frame.paid.source)} << kSlotBits | group_of(frame.paid.destination);
-    return {kReceipt,
-            slots | (frame.is_billed_above ? kIsBilledAbove : 0) | (frame.wraps_tcp ? kWrapsTcp : 0)};
+    const std::uint64_t flags =
+        (frame.is_billed_above ? kIsBilledAbove : 0) | (frame.wraps_tcp ? kWrapsTcp : 0);
+    return slots == 0 ? Stamp(kEmptyReceipt | flags) : Stamp(kReceipt, slots | flags);
   }
 
+  [[nodiscard]] std::uint16_t port() const { return bits_ >> kPortAt & kMostPorts; }
   [[nodiscard]] std::uint64_t bits() const { return bits_; }
 
   // Release 0.5.0 has the byte 0x74 on top, and its programs may be running beside these for a moment.
   [[nodiscard]] bool exists() const { return bits_ >> (kMagicAt + 1) == kMagic >> 1U || is_own(); }
   [[nodiscard]] bool is(Kind kind) const {
-    return bits_ >> kKindAt == (kMagic << (kMagicAt - kKindAt) | kind);
+    return bits_ >> kKindAt == (kMagic << (kMagicAt - kKindAt) | kind) ||
+           (kind == kReceipt && is_empty_receipt());
   }
 
   // Whether these programs have made it, and not an earlier daemon's or the packet's sender.
-  [[nodiscard]] bool is_sealed() const { return bits_ == sealed(bits_); }
+  [[nodiscard]] bool is_sealed() const { return bits_ == sealed(bits_) || is_empty_receipt(); }
 
   [[nodiscard]] bool has_address(const Address& address) const {
-    if ((bits_ & kIsKept) != 0) return check_of(address) == (bits_ & (kIsKept - kStampedAddresses));
+    if ((bits_ & kIsKept) != 0) return check_of(address) == (bits_ & kCheck);
     return address.family == Family::kIpv4 && address.low == static_cast<std::uint32_t>(bits_);
   }
 
@@ -144,25 +152,31 @@ class Stamp {
   static constexpr std::uint64_t kOwnRange = 1U << 28U;
 
   static constexpr unsigned kIndexBits = 14;
+  static constexpr unsigned kPortAt = 32;
+  static constexpr std::uint64_t kCheck = (1ULL << kPortAt) - kStampedAddresses;
   static constexpr std::uint64_t kIsKept = 1ULL << 43U;
   static_assert(kMostTapThreads * kReleases == 1U << kIndexBits);
 
   static constexpr unsigned kSlotBits = 21;
   static constexpr std::uint64_t kIsBilledAbove = 1ULL << 42U;
   static constexpr std::uint64_t kWrapsTcp = 1ULL << 43U;
+  static constexpr std::uint64_t kEmptyReceipt = (kMagic - 1) << kMagicAt | std::uint64_t{kReceipt}
+                                                                                << kKindAt;
   static_assert(kMaxGroups < 1U << kSlotBits && kNoGroup == 0);
 
   Stamp(Kind kind, std::uint64_t content)
       : bits_(sealed(kMagic << kMagicAt | std::uint64_t{kind} << kKindAt | content)) {}
+
+  [[nodiscard]] bool is_empty_receipt() const {
+    return (bits_ & ~(kIsBilledAbove | kWrapsTcp)) == kEmptyReceipt;
+  }
 
   [[nodiscard]] static std::uint64_t sealed(std::uint64_t bits) {
     const std::uint64_t rest = bits & ~kSeal;
     return rest | (scramble(scramble(rest) ^ shared().stamp_key) & kSeal);
   }
 
-  [[nodiscard]] static std::uint64_t check_of(const Address& address) {
-    return hash_of(address) & (kIsKept - kStampedAddresses);
-  }
+  [[nodiscard]] static std::uint64_t check_of(const Address& address) { return hash_of(address) & kCheck; }
 
   std::uint64_t bits_;
 };
