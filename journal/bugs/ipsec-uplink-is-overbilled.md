@@ -14,4 +14,4 @@
 
 **What is left.** Packets that are cut only after their encryption have [a fix of their own](ipsec-fragments-are-overbilled.md). Fragments that come in are still billed as they leave, since the firewall may have put them together, which makes a packet longer too: `test_known_issue_bills_the_inner_length_of_fragments_*`, on a kernel with IPsec. By reading, so are packets whose encryption is offloaded together with their cutting. The last segment of an offloaded packet can be off by ESP's padding.
 
-**Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `ipsec_to_peer` in `test_attach_layouts.py`.
+**Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `ipsec_to_peer` in `test_attach_layouts.py`. One that comes in as fragments pays as it leaves, so its headers are still billed.

@@ -54,7 +54,8 @@ class Judge(RouterTest):
     def judge_the_conversation(self):
         eventually(self.talk.is_answered, 20)
         self.expect_own_packets_to_pass()
-        self.expect_large_datagrams_to_pass()
+        if self.scene.sends_fragments:
+            self.expect_large_datagrams_to_pass()
         self.expect_floor_and_order()
         if self.scene.floods:
             self.expect_the_exact_bill()

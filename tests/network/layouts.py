@@ -43,6 +43,7 @@ class Scene:
     overheads: tuple = (0, 0)  # Bytes that each packet is charged for a tunnel, up and down.
     wires: list = dataclasses.field(default_factory=lambda: ["lan0", "wan0"])  # Their queues will stall.
     router_reaches_member: bool = True
+    sends_fragments: bool = True
     floods: bool = False  # The member's own copy of a frame can then be lost in a queue, while others leave.
     has_gap: bool = False  # The bill may have one, though it is exact.
     is_whole: bool = True  # Every device that the settings name is there.

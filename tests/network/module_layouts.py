@@ -181,6 +181,7 @@ def ipsec_policy_between(scene, card, host, near, far):
 
 
 def ipsec_to_peer(scene):
+    scene.sends_fragments = False  # Their bill is a known issue.
     ipsec_policy_between(scene, "wan0", "internet", UPLINK, OUTSIDE[0])
 
 

@@ -12,7 +12,7 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from test_attach_handover import longest_gap
@@ -122,6 +122,19 @@ class KnownIssuesOfIpsec(RouterTest):
                 run(f"ip xfrm policy add {side} {beyond} dir {way} {link} tmpl {tunnel}", end)
         run(f"ip address add {beyond} dev lo", host)
         on_router(f"ip route add {beyond} " + ("dev secret" if by_device else f"via {ends[1]}"))
+
+    def test_known_issue_bills_the_inner_length_of_fragments_that_a_policy_encrypts(self):
+        self.lay(cap=None)
+        self.lay_ipsec("internet", ("198.51.100.1", OUTSIDE[0]), BEYOND)
+        run("ip link set eth0 mtu 1000", "customer")
+        self.start()
+        ends = ("customer", MEMBERS[0]), ("internet", BEYOND)
+        sockets = [socket_on(*end, socket.SOCK_DGRAM) for end in ends]
+        with Flow(MEMBERS[0], CAP / 100, sockets=sockets) as flow:
+            eventually(lambda: len(flow.times) > 50)
+        inner, most_added = LENGTH + 20, 2 * 61  # For both fragments.
+        eventually(lambda: self.billed("egress") > inner * flow.sent, 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("egress"), (inner + most_added) * flow.sent)
 
     def upload_with_a_priority(self, member, *commands):
         self.lay(cap=None)

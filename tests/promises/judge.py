@@ -154,6 +154,9 @@ class Judge:
             moves = [move for move in members.moves(self.record, flow, lane[1])
                      if is_ceiling(move.group) == is_ceiling(lane[0])]
             homes = [self.homes(moves, server) for server in servers]
+            # These servers charge the source first, and the destination's cap may then hold or drop it.
+            is_between_members = {direction for _, direction in self.lanes_of(flow)} == {'egress', 'ingress'}
+            early = self.record.attached if is_between_members and lane[1] == 'egress' else []
             for server, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
                 last = sent if arrived == NEVER else arrived
                 groups = {group for group, begin, end in homes[server] if begin <= last and sent <= end}
@@ -163,10 +166,11 @@ class Judge:
                 if sure:
                     load.offered.append((sent, flow.size, server))
                 if arrived == NEVER:
+                    load.doubtful += [(sent, sent, flow.size, server)] * (server in early)
                     continue
                 if sure:
                     load.passed.append(load.offered[-1])
-                earliest = arrived
+                earliest = sent if server in early else arrived
                 if floors:
                     earliest = floors[server][bisect_left(self.by_server[server], (arrived, sent))]
                 arrival = (earliest, arrived, flow.size, server)

@@ -35,7 +35,8 @@ def play(options: argparse.Namespace, region: Region) -> None:
         raise OSError(f'the region did not answer: {status} {fleet}')
     counted = fleet['counted_zones'] or {'names': [], 'tolerated_dead': fleet['tolerated_dead']}
     record = records.Record(len(servers), len(first.replicas), counted['tolerated_dead'], 0, 0,
-                            one_host=bool(region.folder), held_back=workload.HELD_BACK)
+                            one_host=bool(region.folder), held_back=workload.HELD_BACK,
+                            attached=sorted(int(name[1:]) for name in region.attached))
     record.zones = [[int(server['id'][1:]) for server in fleet['servers'] if server['zone'] == zone]
                     for zone in counted['names']]
     admin.create_groups(first, record)

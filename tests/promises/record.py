@@ -104,6 +104,8 @@ class Record:
     bulk: dict[str, str] = field(default_factory=dict)
     # Caps, as "GROUP DIRECTION", whose packets another cap holds back. They are owed no floor.
     held_back: list[str] = field(default_factory=list)
+    # The servers that police at ports. There a packet between members pays each end at another moment.
+    attached: list[int] = field(default_factory=list)
     # Answers from the servers' /readyz: when it was asked and answered, the server, and whether it was ready.
     probes: list[tuple[float, float, int, bool]] = field(default_factory=list)
     # Answers to `status`: when it was asked, and the problems that it named.
