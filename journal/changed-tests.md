@@ -509,7 +509,7 @@ unlisted guest, a guest that is missing at the start, and MACsec over an attache
 | tests that went | why | what took their place |
 | --- | --- | --- |
 | The 20 rows of the old judge, and `test_attach_modules.py` | They had one direction each, and no block | The table has both directions, a block and `status`. It drops nothing at the firewall, and lacks the rows for frames to other hosts and for forged sources |
-| Uploads that the firewall, a missing route or a second member's cap drops are not billed | They now are | `test_a_members_port_bills_the_uploads_*`, `test_an_uplink_bills_the_downloads_*`. Between members, the destination's bill is exact, and the source's lies between what arrived and what was sent |
+| Uploads that the firewall, a missing route or a second member's cap drops are not billed | They now are | `test_a_members_port_bills_the_uploads_*`, `test_an_uplink_bills_the_downloads_*`. Between members, the source's bill must be what a firewall counter behind its port saw |
 | The source's cap holds after waits for ARP, reassembly or a second member, and pays for the router's fragments. A flood to a blocked member costs its sender nothing. Both ends are told of a drop | The cap holds at the port. They had 200%, 118%, 101.1% and 102% | Nothing |
 | Mirrors and the firewall's copies pay nothing at an attached device | A copy that crosses a port pays | Rows with `mirror`, to another device |
 | Records that outlast a flood, batches that skip an exit, packets that come in by a bridge's port again, gaps for a macvlan's sibling, unproved exits, a stand-in for IPsec's headers | They tested parts that are gone | `test_a_source_pays_for_what_another_program_*`, and the rows with `ipsec` and `srv6` |
@@ -524,6 +524,9 @@ unlisted guest, a guest that is missing at the start, and MACsec over an attache
 | Three nested tunnels, and a device that takes no program | What they lose is now billed |
 | Pseudowires that begin like IP, and a silent new container | Known issues that became plain tests |
 | Lower bounds in `expect_full_cap()`, and eight more | They are not judged on a host that was measured to be starved |
+
+A second model read these changes, and named tests that had gone though their behaviour stays. Six came back. The table takes the
+floor from the best second of 15, as the old judge did, and the tests with a real 0.5.0 need `TIDEGATE_LAST_RELEASE`.
 
 Of the testers' 34 scripts about routers, five stop passing only because a packet that is dropped behind a members' port is
 billed: `bridge-with-a-queue-bills-drops`, `mirror-takes-the-bill`, `outgoing-ifb-hides-its-queue`, `tunnel-hides-the-uplink`

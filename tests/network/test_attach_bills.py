@@ -52,6 +52,23 @@ class Bills(RouterTest):
         self.lay_uplink("10Gbps")
         self.expect_drops_to_be_billed_only_behind_the_port("ingress")
 
+    def test_bills_no_more_than_arrives_while_the_kernel_has_no_memory_for_a_new_group(self):
+        self.lay("10Gbps")
+        self.router.tidegate("group set acme --members 192.0.2.1 --wait")
+        nft("table ip own { chain c { type filter hook forward priority 0; "
+            f"ip daddr {NEIGHBOUR} drop; }}; }}")
+        rows = [f"g{i},strict,10Gbps,10Gbps,11.0.{i >> 8}.{i & 255}" for i in range(30_000)]
+        file = self.router.folder / "groups.csv"
+        file.write_text("\n".join(["name,mode,ingress_cap,egress_cap,members", *rows,
+                                   f"last,strict,10Gbps,10Gbps,{NEIGHBOUR} {MEMBERS[0]}\n"]))
+        with Flow(NEIGHBOUR, CAP, inwards=True):
+            self.router.tidegate(f"import {file} --wait")
+            with Flow(MEMBERS[0], CAP, inwards=True) as passed:
+                time.sleep(0.5)
+        eventually(lambda: self.billed("ingress", "last") > 0, 20)
+        time.sleep(2)
+        self.assertLessEqual(self.billed("ingress", "last"), LENGTH * len(passed.times))
+
     def expect_no_bill_for_what_a_full_queue_refuses(self, device, direction):
         slow_down(device, "1mbit")
         with Flow(MEMBERS[0], 4 * CAP, inwards=direction == "ingress") as flow:

@@ -60,6 +60,10 @@ class Translated(RouterTest):
                   "ip link set br0 type bridge nf_call_ip6tables 1")
         self.expect_a_session_beside_a_direct_flow(family=1, size=2000)
 
+    def test_a_session_keeps_its_port_beside_a_macvlan_and_packets_that_the_firewall_drops(self):
+        on_router("ip link add spare link br0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1")
+        self.expect_a_session_beside_a_direct_flow(refused=200)
+
     def test_a_session_keeps_its_port_beside_another_program_and_packets_that_the_firewall_drops(self):
         attach_program("br0", "ingress", "b7000000ffffffff 9500000000000000")  # return TCX_NEXT
         self.expect_a_session_beside_a_direct_flow(size=1300, refused=200)

@@ -16,7 +16,7 @@ from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second, ip_header,
 from host import floor
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
-from wiring import SECOND, bridge_over, on_router
+from wiring import SECOND, bridge_over, filter_all, on_router, spare_port
 
 GUEST = "100.64.0.77"  # In no group.
 
@@ -199,6 +199,28 @@ class Guests(RouterTest):
         with flow:
             since = time.time() + 1
             eventually(lambda: 12 * fullest_second(flow, since=since) > 0.8 * CAP, 15)
+
+    def test_fragments_of_new_flows_pay_once(self):
+        self.lay(cap=None)
+        self.expect_datagrams_to_new_peers_to_pay_once(packets=2)
+
+    def test_fragments_of_large_datagrams_pay_once_beside_a_mirror(self):
+        self.lay(cap=None)
+        filter_all("lan0", "ingress", f"mirred egress mirror dev {spare_port('mon0')}")
+        self.expect_datagrams_to_new_peers_to_pay_once(packets=12)
+
+    def expect_datagrams_to_new_peers_to_pay_once(self, packets):
+        on_router("ip link add spare link lan0 up type macvlan", "sysctl -w net.ipv4.conf.all.arp_ignore=1",
+                  f"ip route add 198.18.0.0/16 via {OUTSIDE[0]}")
+        run("ip route add local 198.18.0.0/16 dev lo", "internet")
+        masquerade()
+        self.start()
+        flow = flow_between(("customer", MEMBERS[0]), ("internet", "0.0.0.0"), 0.85 * CAP / packets)
+        flow.send = lambda payload: flow.sender.sendto(
+            packets * payload, (f"198.18.{flow.sent // 250}.{flow.sent % 250 + 1}", flow.target[1]))
+        with flow:
+            since = time.time() + 1
+            eventually(lambda: packets * fullest_second(flow, since=since) > 0.8 * CAP, 15)
 
     def test_known_issue_a_full_cap_at_an_attached_bridge_passes_whole_datagrams_to_a_narrow_uplink(self):
         """It shows only with br_netfilter. At first the bridge's port is attached, and they pass."""

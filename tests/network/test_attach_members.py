@@ -3,14 +3,16 @@
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
 import json
+import struct
 import sys
 import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
-from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second
+from flows import CAP, STRICT, Flow, OffloadedFlow, answers, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
+from wiring import count_forwarded
 
 
 class BetweenMembers(RouterTest):
@@ -22,6 +24,7 @@ class BetweenMembers(RouterTest):
 
     def test_packets_that_keep_waiting_for_the_destination_pay_the_source_once(self):
         self.lay_members("24Mbps", "20Mbps")
+        crossed = count_forwarded()
         with Flow(MEMBERS[1], 1.1 * CAP) as flow:
             eventually(lambda: flow.sent > len(flow.times) + 300)
             since = time.time()
@@ -29,7 +32,30 @@ class BetweenMembers(RouterTest):
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
         self.expect_order(flow)
         self.expect_bill("ingress", flow, group="shop")
-        self.assertTrue(LENGTH * len(flow.times) <= self.billed("egress") <= LENGTH * flow.sent)
+        eventually(lambda: self.billed("egress") == crossed(), 20)
+
+    def test_packets_keep_their_order_when_the_first_have_waited_for_arp(self):
+        self.lay_members("20Mbps", "10Gbps")
+        address = json.loads(run("ip -json link show eth0", "internet"))[0]["address"]
+        run("sysctl -w net.ipv4.conf.eth0.arp_ignore=8", "internet")
+        self.assertTrue(answers("customer", GATEWAYS[0]))
+
+        def first_ones_arrive():
+            """Not if the pause has cost the server its lease."""
+            run("ip neighbour flush dev wan0 nud all", "router")
+            flow = Flow(MEMBERS[0], CAP)
+            with self.server_paused():
+                time.sleep(0.03)
+                for number in range(12):
+                    flow.send(struct.pack("q", number))
+                    if number == 7:
+                        run(f"ip neighbour replace {OUTSIDE[0]} lladdr {address} dev wan0", "router")
+            flow.running = False
+            with flow:
+                pass
+            self.assertEqual(flow.numbers, sorted(flow.numbers))
+            return len(flow.numbers) >= 8
+        eventually(first_ones_arrive)
 
     def test_packets_keep_their_order_as_they_begin_to_wait_for_both_caps_after_destination_nat(self):
         self.lay_members("20Mbps", "20Mbps")

@@ -282,6 +282,8 @@ class Packets(RouterTest):
 
     def test_a_flood_between_members_fills_its_destinations_cap(self):
         self.expect_flood_between_members("30Mbps", "20Mbps", ("uplink", "wan0"))
+        answer = json.loads(self.router.tidegate("explain shop --json"))
+        self.assertGreater(answer["ingress"]["dropped"]["bytes"], 0)
 
     def lay_siblings(self):
         self.lay(cap=None)

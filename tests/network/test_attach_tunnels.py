@@ -10,12 +10,13 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf
+from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
+                             slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, ip_header, socket_on
 from layouts import Scene, vxlan_by_routes
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
-from wiring import bridge_over, filter_all, on_router, run_or_skip, spare_port, tunnel
+from wiring import bridge_over, count_forwarded, filter_all, on_router, run_or_skip, spare_port, tunnel
 
 OVERHEAD = 50
 ETH_P_ALL = 3
@@ -154,11 +155,9 @@ class Tunnels(RouterTest):
             eventually(lambda: fullest_second(flow, since=since) > 0.9 * cap, 15)
         self.expect_full_cap(flow, cap=cap)
 
-    def expect_each_end_to_be_billed_once(self, flow):
-        """The source's bill also has what the destination's cap has dropped."""
+    def expect_the_destination_to_be_billed_once(self, flow):
         eventually(lambda: self.billed("ingress", "shop") >= (LENGTH + OVERHEAD) * len(flow.times), 20)
         self.assertEqual(self.billed("ingress", "shop"), (LENGTH + OVERHEAD) * len(flow.times))
-        self.assertTrue(LENGTH * len(flow.times) <= self.billed("egress") <= LENGTH * flow.sent)
 
     def test_bills_each_segment_by_itself_if_its_queue_has_cut_them(self):
         inner = self.lay_tunnel_to_second_member("20Mbps", "10Gbps")
@@ -169,9 +168,11 @@ class Tunnels(RouterTest):
 
     def test_packets_between_members_pay_their_source_once(self):
         inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
+        crossed = count_forwarded()
         flow = Flow(MEMBERS[0], 2 * CAP, sockets=ends(MEMBERS[0], inner))
         self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
-        self.expect_each_end_to_be_billed_once(flow)
+        self.expect_the_destination_to_be_billed_once(flow)
+        self.assertEqual(self.billed("egress"), crossed())
 
     def test_so_they_do_by_a_macvlan_over_it(self):
         inner = self.lay_tunnel_to_second_member("30Mbps", "20Mbps")
@@ -210,7 +211,9 @@ class Tunnels(RouterTest):
         self.router.tidegate(f"group set shop --cap 20Mbps --members {OUTSIDE[0]} {destination} --wait")
         flow = Flow(source, 2 * CAP, sockets=ends(source, destination))
         self.expect_to_fill(flow, CAP * LENGTH / (LENGTH + OVERHEAD))
-        self.expect_each_end_to_be_billed_once(flow)
+        self.expect_the_destination_to_be_billed_once(flow)
+        # Its own cap drops a quarter of what it sends, and the destination's more behind that.
+        self.assertTrue(len(flow.times) <= self.billed("egress") / LENGTH < 0.9 * flow.sent)
 
     def lay_tunnel_with_two_more_far_ends(self):
         destination = self.lay_tunnel_to_second_member("10Mbps", "10Gbps")
@@ -324,6 +327,25 @@ class Tunnels(RouterTest):
         with Flow(inner, 2 * CAP, sockets=ends(inner, "203.0.113.2")) as flow:
             eventually(lambda: len(flow.times) > 1000)
         self.expect_bill("egress", flow)
+
+    def test_bills_what_has_waited_before_it_while_others_talk_to_the_router(self):
+        inner = self.lay_tunnel_from_member()
+        on_router("ip link add entrance up type ifb")
+        slow_down("entrance", "8kbit")
+        filter_all("lan0", "ingress", "mirred egress redirect dev entrance")  # Only IPv4.
+        self.start("unlimited")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]}")
+        self.router.tidegate(f"group set shop --cap unlimited --members {MEMBERS[1]} --wait")
+        self.assertTrue(all(answers("router", address) for address in (inner, OUTSIDE[0], MEMBERS[1])))
+        with Flow(inner, CAP / 20) as slow, socket_on("customer", MEMBERS[1], socket.SOCK_DGRAM) as busy:
+            eventually(lambda: slow.sent > 20)
+            slow.send = lambda _: None
+            for _ in range(40_000):
+                busy.sendto(b"", (GATEWAYS[1], 9))
+            speed_up("entrance")
+            eventually(lambda: len(slow.times) > 15, 10)
+        self.expect_bill("egress", slow)
+        self.assertEqual(self.billed("egress", "shop"), 0)
 
     def test_what_an_exempt_address_sends_into_it_is_free(self):
         inner = self.lay_tunnel_from_member()

@@ -1,5 +1,6 @@
 """Small changes to the router of attached_router.py, which layouts and tests share."""
 import fcntl
+import re
 import struct
 import unittest
 
@@ -31,6 +32,12 @@ def run_or_skip(command, host="router"):
 
 def nft(rules):
     run(["nft", rules], "router")
+
+
+def count_forwarded():
+    """Returns a function that tells how many bytes of UDP the router has routed since."""
+    nft("table inet count { chain c { type filter hook forward priority 0; meta l4proto udp counter; }; }")
+    return lambda: int(re.search(r"bytes (\d+)", run("nft list table inet count", "router"))[1])
 
 
 def filter_all(device, side, action):
