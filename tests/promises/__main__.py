@@ -9,7 +9,7 @@ from pathlib import Path
 
 import endurance
 import faults
-import host
+import machine
 import record as records
 import traffic
 import whole
@@ -74,7 +74,7 @@ def main() -> int:
     except (OSError, EOFError, ValueError, TypeError, subprocess.CalledProcessError) as error:
         print(f'invalid: {error}')
         return 2
-    host.give_way()  # A region may still be running.
+    machine.give_way()  # A region may still be running.
     verdict = judge(record, packets)
     for name, figure in sorted(verdict.figures().items()):
         print(f'{name}: {round(figure, 4)}')

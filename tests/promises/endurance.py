@@ -12,7 +12,7 @@ from statistics import median
 from typing import Iterator
 
 import admin
-import host
+import machine
 from play import play
 from region import OwnRegion
 
@@ -63,7 +63,7 @@ def run(options: argparse.Namespace, region: OwnRegion) -> int:
             folder.mkdir(exist_ok=True)
             play(argparse.Namespace(**vars(options) | {'out': folder, 'seed': seed}), region)
             verdicts.append(judges.submit(judge_piece, folder))
-            sizes = sorted(host.memory(region.folder).items())
+            sizes = sorted(machine.memory(region.folder).items())
             for process, size in sizes:
                 memory[process].append(size)
             print(f'MB after {(time.time() - begun) / 60:.1f} minutes:',

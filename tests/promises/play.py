@@ -7,7 +7,7 @@ import time
 
 import admin
 import faults
-import host
+import machine
 import record as records
 import traffic
 import workload
@@ -63,7 +63,7 @@ def play(options: argparse.Namespace, region: Region) -> None:
     load = traffic.Traffic(record, region.sinks, region.sender, options.seed)
     health = {i: server['health'] for i, server in enumerate(servers) if 'health' in server}
     probes = traffic.spawn(traffic.probe, health, record.end)
-    waits = traffic.spawn(host.watch_waits, region.folder, record.end)
+    waits = traffic.spawn(machine.watch_waits, region.folder, record.end)
     pause = 0.5 if options.light else 0.02
     threads = [threading.Thread(target=admin.race, args=(client(str(i)), record, i, pause), daemon=True)
                for i in range(6)]

@@ -8,7 +8,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-import host
+import machine
 import traffic
 from record import Flow
 
@@ -24,7 +24,7 @@ class Region:
     """`description` is in the form of a cluster.json."""
     # Where its nodes' files are, if the checker has started them, and so can make them fail.
     folder: Path | None = None
-    clocks: host.Clocks | None = None
+    clocks: machine.Clocks | None = None
     attached: frozenset[str] = frozenset()
 
     def __init__(self, description: dict, sinks: list[socket.socket]) -> None:
@@ -75,7 +75,7 @@ class LoopbackRegion(OwnRegion):
     def __init__(self, options: argparse.Namespace) -> None:
         super().__init__(options)
         self.sinks = [traffic.open_sink(('127.0.0.1', 0))]
-        self.clocks = host.Clocks(options.out / 'clocks', ALLOCATORS + self.servers)
+        self.clocks = machine.Clocks(options.out / 'clocks', ALLOCATORS + self.servers)
         size = ['--servers', str(options.servers), '--allocators', str(len(ALLOCATORS))]
         zones = ['--zones', '3', '--tolerated-dead', 'zone'] * options.zones
         next_hop = '%s:%d' % self.sinks[0].getsockname()
