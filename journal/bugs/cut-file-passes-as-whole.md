@@ -29,7 +29,11 @@ A file is refused if it has that column, no `true`, and no finished row with an 
 
 **Cost.** Removing the last row, and adding none, needs a `true` elsewhere. An export no longer equals an earlier release's byte for byte. That of an empty region has no such column, as it would look like a cut after the header.
 
+A tester cut an export at every byte after a spreadsheet had saved it. With semicolons or CRLF, it passed if it ended after its header or inside its first row, as the column was looked for only as `,last_row` before a bare line end.
+The test is `GroupsFile.AnExportThatASpreadsheetSaved*`.
+
 ## Open
 
 A file without that column, which is cut between rows or inside its last column, is one that someone could have typed. No reader can tell the two apart, and typed files must import. `GroupsFile.KnownIssueAFileThatIsCut*` keeps this.
+So it is for an export that is cut after someone has sorted its `true` upwards, or has added a row above the cut.
 A script that writes files can add the column itself.

@@ -13,3 +13,6 @@
 | Only name it | A script would go on leaving IPv6 uncapped |
 
 **Tests.** `GroupsFile.RefusesASecondColumnOfMembers`, `GroupsFile.NamesEveryOther*` and `Commands.ImportNamesAnIgnoredColumn*`.
+
+**A second look.** A tester found spellings that still passed in silence, because a word had to parse as a member: `010.000.001.002`, `10.0.1.*`, a port, a zone, braces, a full stop, an en dash and an invisible space.
+Any four numbers between dots now count, and an IPv6 address is cut out of whatever surrounds it. The test is `GroupsFile.FindsIgnoredAddressesThatAreNot*`.

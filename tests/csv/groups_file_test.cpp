@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "absl/strings/str_replace.h"
 #include "base/units.h"
 #include "support/known_issue.h"
 
@@ -162,6 +163,14 @@ TEST(GroupsFile, AnExportWithItsMarksIsWholeOrRefusedWhereverItIsCut) {
   EXPECT_THAT(problems_in(whole.substr(0, whole.find("zeta"))), ElementsAre(HasSubstr("was cut short")));
 }
 
+TEST(GroupsFile, AnExportThatASpreadsheetSavedIsRefusedIfItIsCutAfterItsHeader) {
+  const std::string whole = absl::StrReplaceAll(marked_export(), {{",", ";"}, {"\n", "\r\n"}});
+  for (std::size_t size = whole.find('\r'); size <= whole.size(); ++size) {
+    const GroupsFile file = read_groups(whole.substr(0, size));
+    EXPECT_TRUE(!file.problems.empty() || file.groups == sample()) << whole.substr(0, size);
+  }
+}
+
 TEST(GroupsFile, AnEditedExportIsNotTakenForACutOne) {
   const std::string whole = marked_export();
   const std::string header = whole.substr(0, whole.find("acme"));
@@ -188,6 +197,15 @@ TEST(GroupsFile, RefusesASecondColumnOfMembers) {
     }
     EXPECT_THAT(with_column(title, "yes").problems, IsEmpty());
   }
+}
+
+TEST(GroupsFile, FindsIgnoredAddressesThatAreNotWrittenAsMembersAre) {
+  for (const char* cell : {"010.000.001.002", "10.0.1.*", "10.0.1.2:80", "{10.0.1.2}", "It is 10.0.1.2.",
+                           "10.0.1.2\u201310.0.1.9", "\u200b10.0.1.2", "<2001:DB8::1%eth0>",
+                           "default:2001:db8::/48", "IPv6: fd00::"})
+    EXPECT_THAT(with_column("second site", cell).ignored_columns, testing::SizeIs(1)) << cell;
+  for (const char* cell : {"00:11:22:33:44:55", "wait...", "5.1.2026", "std::vector"})
+    EXPECT_THAT(with_column("second site", cell).ignored_columns, IsEmpty()) << cell;
 }
 
 TEST(GroupsFile, NamesEveryOtherIgnoredColumnThatHoldsAddresses) {

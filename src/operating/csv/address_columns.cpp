@@ -16,13 +16,22 @@ namespace {
 constexpr std::size_t kMostNamed = 10;
 constexpr std::size_t kLongestTitle = 64;  // std::regex recurses on each character.
 
-// In any form, such as a range, a prefix with a remark, or a sentence.
+// The longest stretches of those characters.
+auto runs_of(std::string_view characters, std::string text) {
+  std::ranges::replace_if(text, [&](char c) { return characters.find(c) == std::string_view::npos; }, ' ');
+  return std::vector<std::string>(absl::StrSplit(text, ' ', absl::SkipEmpty()));
+}
+
+// In any form, such as a range, a pattern, an address with a port, or a sentence.
 bool holds_an_address(const std::string& text) {
-  for (const auto word : absl::StrSplit(text, absl::ByAnyChar(" \t\r\n,;|-=/@()[]\"'"), absl::SkipEmpty())) {
-    const bool may_be_one = std::ranges::count(word, '.') == 3 || std::ranges::count(word, ':') >= 2;
-    if (may_be_one && parse_member({word.data(), word.size()}).ok()) return true;
-  }
-  return false;
+  const auto is_ipv4 = [](const std::string& run) { return runs_of("0123456789*", run).size() == 4; };
+  const auto is_ipv6 = [](const std::string& run) {
+    const bool has_label = run.starts_with(':') && !run.starts_with("::");  // Such as `default:`.
+    return std::ranges::any_of(run, absl::ascii_isdigit) && std::ranges::count(run, ':') >= 2 &&
+           parse_member(run.substr(has_label ? 1 : 0)).ok();
+  };
+  return std::ranges::any_of(runs_of("0123456789*.", text), is_ipv4) ||
+         std::ranges::any_of(runs_of("0123456789abcdefABCDEF:", text), is_ipv6);
 }
 
 bool means_members(std::string_view title) {
