@@ -19,3 +19,9 @@
 **Measured.** The walk takes 65 ms for a snapshot of 1,200,000 groups (128 MB), off the event loop. `tests/upgrade` restarts nodes 20 times under twice a cap, with an exact bill and no gap.
 
 The second checker rolled regions of four and of three servers between the two builds (seeds 8101 and 8102), on three cores. The worst strict window was 1.002, no saved write was lost, and no uncapped packet that it scores. The floor was missed, with emptiest seconds of 82% and 77%, while servers waited 0.6 to 0.9 s for a core. The program from before levels missed it on the same cores too (88%, under other faults). So the floor during an upgrade is not yet shown: that needs a run on more cores.
+
+## Level 3
+
+Level 2 is compared by number in 28 files, so nobody can list what waits for it without reading them all. Level 3's gates are named constants in one header, which only their users include. A struct of flags in `Region` was weighed: every new gate would then rebuild nearly the whole tree.
+
+Four changes needed a gate. Most new fields needed none, because 0.5.0 skips them and goes on as before. That spared a second code path for each, above all the old way of guessing events.
