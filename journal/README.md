@@ -85,6 +85,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
 - [attached-queues](attached-queues.md): Queues, stacked devices and fragments behind an attached server's verdict, and what no counter can tell.
 - [ports](ports.md): An attached server charges and bills a packet in one step, at a port, and stamps only the few that it must know again.
+- [port-devices](port-devices.md): Which devices can be ports, how ways round them are found, and a start with 1,000 TAPs.
 - [attached-exits](attached-exits.md): Until 0.5.0, an attached server charged at the entry, and billed at the exit by a note in the packet.
 - [attached-passages](attached-passages.md): Until 0.5.0, a note named a record, which followed a packet through bridges and tunnels to the last exit.
 - [handover](handover.md): A server that stops in order leaves its debts to the next process, which need not wait.

@@ -20,10 +20,14 @@ passed 500 Mbps through a cap of 50 with no bill and no warning. No further case
 | An upload that the router drops | is not billed | is billed |
 | Devices that face outside | cannot be named | are `uplinks` |
 | The daemon works out | what lies below every device | a few traits of each |
-| Lines of `daemon/attach`, and of its BPF | 12,635 and 4,255 | LINES |
-| The verifier's steps for the largest program, on Linux 7.3 | STEPS |
-| Kernel memory for 30,000 groups on 32 processors, from the sizes of the maps | 580 MB | MEMORY |
-BENCH
+| Lines of `daemon/attach`, and of its BPF | 12,635 and 4,255 | about 11,400 and 3,450 |
+| Kernel memory for 30,000 groups on 32 processors, from the sizes of the maps | 580 MB | 490 MB |
+| tcx ÷ plain forwarding, no cap full | 1.91, 2.30 and 1.98 | 1.87, 1.77 and 1.73 |
+| The same with a quarter on a full cap | 2.20, 1.99 and 2.12 | 2.57, 1.83 and 2.26 |
+
+The times are from `scripts/bench-attached --rate 200000`, with the two in turn on three cores of a busy machine. In one old
+and two new runs of the last row, 5 or 6% of the packets went to the daemon, which doubled its part. 5,000 lines went, and
+3,700 came, with uplinks and hypervisors.
 
 ## Packets that cross a port for nothing, and are then forwarded
 
@@ -44,6 +48,11 @@ and a rule together then let 201% through, which 0.5.0 did not.
 
 The same stamp closes NAT behind an uplink, in both directions, so that needed no refusal. WireGuard erases all three
 carriers. A member therefore pays at the port for its data, which the first four bytes show, even if that is for the machine.
+
+A stranger behind one port can forge the address of a member behind another, and `rp_filter` drops that only afterwards. The
+member then got 1.88 of its 8 Mbps. So a source that turns up at a second port is stamped too, until a packet from there has
+left. That gave it 7.96. Stamping every source until then would also cover an idle member, but would leave all that meets no
+outgoing hook free for ever.
 
 ## Queues
 
@@ -70,6 +79,7 @@ below a VXLAN port, and 111% for a flooded flow whose other copies went on. One 
   block leaked. A new filter now costs a double payment and a gap until the daemon has seen it.
 - **Choosing the daemon's thread by the flow.** NAT changes that between a port and an exit, and fragments were overtaken.
   It goes by the member now.
+- **Taking a device without Ethernet headers at its word.** IPsec puts the outer one back, so all uploads passed an `xfrm` port.
 - **A guess that was wrong.** A macvlan's container seemed to get 217% of its cap, and I blamed frames for another link
   address. The cap held: packets that had waited lacked a time of arrival, so the receiver stamped them as it read them.
 

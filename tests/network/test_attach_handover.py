@@ -124,7 +124,7 @@ class Handover(RouterTest):
         spans = re.findall(r"^(\w+)-(\w+) .*bpf-map$", maps, re.MULTILINE)
         megabytes = sum(int(end, 16) - int(start, 16) for start, end in spans) / 1e6
         processors = ctypes.CDLL("libbpf.so.1").libbpf_num_possible_cpus()
-        self.assertAlmostEqual(megabytes - 4.84 * processors, 132.7, delta=50)
+        self.assertAlmostEqual(megabytes - 1.57 * processors, 176, delta=7)
 
     def test_a_successor_that_is_killed_before_its_usage_file_opens_leaves_a_gap(self):
         self.lay("10Gbps")
