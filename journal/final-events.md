@@ -26,6 +26,8 @@ The options below were weighed by reading, except where a test is named.
 `tests/telemetry/true_history.h` knows in which seconds each condition really held. Every event must be true or uncertain, and may be uncertain or left out only within 10 s of a span that the log calls unknown. With no record lost, the log must be exactly the truth.
 `RandomHistory` drives the class alone through elections, outages, absent servers, bursts, and reports that are lost, cut short or late. `RandomFaults` drives real recorders, books and observers on a fake clock. Beyond the seeds that CI runs, 6,000 and 600 passed.
 
+Real processes rolled from 0.5.0 to this release, back, and forwards to level 3, with one cap full for 9 s in every 23. After each of the 12 restarts all allocators had the same log. Of 13 episodes, 11 were told to the second. The other two were told as one, as a server's quick restart had left 3 s between them unknown.
+
 ## Wrong guesses
 
 - I took it that a new leader may simply go on from the mark. But if a server dies with the old leader, the 30 s since the mark lack it, and a cap that stayed full got an end. The old leader would have logged a real end, so those seconds now end nothing.

@@ -179,13 +179,16 @@ TEST_F(UsageTest, AllocatorsThatAreReplacedWhileAServerIsOffMakeNoClone) {
   EXPECT_THAT(gaps(report(3)), SizeIs(0));
 }
 
+// Also where the books list no runs.
 TEST_F(UsageTest, AColdStartThatSetsTheClocksBackMakesNoClone) {
+  region.set_level(kSecondLevel);
   region.stop_traffic();
   region.run(290s);
   for (const NodeId node : {kA0, kA1, kA2, server_id(0), kS1, server_id(2), server_id(3)}) {
     region.kill(node);
     region.step_wall_clock(node, -280s);
   }
+  for (const NodeId replica : {kA0, kA1, kA2}) region.disk(replica).run("DELETE FROM book_runs");
   for (const NodeId replica : {kA0, kA1, kA2}) region.start(replica);
   region.run(300s);
   start_the_rest();
@@ -193,7 +196,6 @@ TEST_F(UsageTest, AColdStartThatSetsTheClocksBackMakesNoClone) {
   EXPECT_THAT(region.foreign_usage().kept_aside, SizeIs(0));
 }
 
-// The server then sees the same as if its own allocators had gone back to images.
 TEST_F(CloneTest, BillsNoRecordsOfItsOriginalThoughItsAllocatorsStartedAfterTheServerLeft) {
   for (const NodeId replica : {kA0, kA1, kA2}) {
     other.kill(replica);
