@@ -37,7 +37,7 @@ A bridge with two veths looks the same whichever is the uplink. So three signs c
 
 Only a bridged TAP is then closed. Any other device may be the link to another router, whose members have paid there.
 
-A start also makes the time since the last stop a gap, if it finds a flaw, another program in front, or a port without programs that the barrier could not hold.
+A start also makes the time since the last stop a gap, if it finds a flaw, another program in front, guests on the macvlans or ipvlans of a members' port, or a port without programs that the barrier could not hold.
 
 A forgotten uplink is found by a default route in any table. One with only narrower routes, as to an exchange, looks like a members' link, and the manual says so.
 

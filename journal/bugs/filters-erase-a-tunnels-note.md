@@ -16,6 +16,6 @@
 
 **Open.** It cannot help a tunnel whose inner header is not in the first fragment's first 96 bytes: `test_known_issue_caps_a_tunnel_that_hides_its_inner_header_*`. By reading, the same holds for an encrypted one. For IPsec, `bpf_skb_get_xfrm_state()` would tell the outer source. That was not built, as this kernel has no IPsec to try it on. Also by reading, a packet that soon returns by another tunnel with the same headers matches its own hash, and pays again.
 
-If the tunnel comes in again at an attached device, as an IPsec policy's does, the rule alone is enough. All of 8,054 packets of an outer member then passed at twice the cap, unbilled, on Debian's Linux 6.12 in an emulator: `test_known_issue_caps_the_outer_address_*`. The entry does not take the source from `tc_index`, as a container could set that, and have another customer pay.
+If the tunnel comes in again at an attached device, as an IPsec policy's does, the rule alone is enough. All of 8,054 packets of an outer member then passed at twice the cap, unbilled, on Debian's Linux 6.12 in an emulator: `test_caps_and_bills_the_outer_address_*`. That has gone with [ports](../ports.md).
 
 **What failed.** With one place for each hash, a packet in some thousands overtook the others in one run of two. By reading, a false inner header had taken its place, so there are now four. A tunnel's configured far end would be simpler, but VXLAN takes packets from any sender.

@@ -147,10 +147,10 @@ class KnownIssuesOfIpsec(RouterTest):
             eventually(lambda: flow.sent > 8000)
         return flow
 
-    def test_known_issue_caps_the_outer_address_though_a_rule_sets_the_priority(self):
+    def test_caps_and_bills_the_outer_address_though_a_rule_sets_the_priority(self):
         flow = self.upload_with_a_priority(MEMBERS[0])
-        self.assertGreater(len(flow.times), 0.9 * flow.sent, GONE)
-        self.assertEqual(self.billed("egress"), 0)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+        self.expect_bill("egress", flow)
 
     def test_known_issue_an_inner_members_packets_may_wait_though_a_filter_accepts_them_too(self):
         flow = self.upload_with_a_priority(BEYOND, "tc qdisc add dev lan0 clsact",

@@ -249,6 +249,16 @@ class Router(PortsTest):
         self.expect_bill("egress", flow)
         self.assertEqual(self.gap_seconds(), before)
 
+    def test_a_guest_on_a_macvtap_of_a_members_port_makes_a_planned_stop_a_gap(self):
+        self.lay()
+        on_router("ip link add guest link lan0 up type macvtap")
+        time.sleep(2)
+        before = self.gap_seconds()
+        self.stop()
+        time.sleep(3)
+        self.router.start_server()
+        eventually(lambda: self.gap_seconds() >= before + 3, 20)
+
     def test_a_container_on_a_macvlan_of_the_uplink_makes_the_time_before_the_start_a_gap(self):
         self.lay_uplink()
         time.sleep(2)

@@ -37,14 +37,17 @@ bool takes_programs(const Device& device) {
   return (has_ethernet_headers(device) || carries_bare_ip(device)) && !is_own_tap(device);
 }
 
-// The barrier stands where the machine routes or bridges. An ipvlan in a container shows by nothing at all.
+// An ipvlan in a container shows by nothing but its module.
+bool may_have_guests(const Layout& layout, const Device& port) {
+  return layout.with_guests.contains(port.index) ||
+         (port.master == 0 && port.kind != "tun" && access("/sys/module/ipvlan", F_OK) == 0);
+}
+
+// The barrier stands where the machine routes or bridges.
 bool has_passed_barrier(const Layout& layout, const Device& port) {
-  const bool may_have_ipvlans =
-      port.master == 0 && port.kind != "tun" && access("/sys/module/ipvlan", F_OK) == 0;
   const auto is_switch = [&](int upper) { return layout[upper].kind == "openvswitch"; };
   return (port.sent != 0 || port.received != 0) &&
-         (may_have_ipvlans || layout.with_guests.contains(port.index) ||
-          std::ranges::any_of(layout.all_on({port.index}), is_switch));
+         (may_have_guests(layout, port) || std::ranges::any_of(layout.all_on({port.index}), is_switch));
 }
 
 std::vector<std::string> facing_members(const PortList& ports, std::vector<std::string> names) {
@@ -138,6 +141,8 @@ bool Attachment::has_been_open() const {
   const std::set<std::string> passed = ports_that_barrier_passes();
   const auto was_open = [&](const Device& port, Hook::Side side) {
     const Hook hook{port.index, side};
+    // Without a daemon, the programs can take a guest's address for a new one of the machine's.
+    if (!list_.are_uplinks && may_have_guests(layout_, port)) return true;
     if (hook.own_program()) return !find_own_program(hook.first_id());
     return passed.contains(port.name) || has_passed_barrier(layout_, port);
   };
