@@ -31,15 +31,18 @@ A bridge with two veths looks the same whichever is the uplink. So three signs c
 
 | sign | at | it means |
 | --- | --- | --- |
-| A member talks with a non-member | an unlisted TAP, an unlisted veth beside a port, or an encrypted tunnel without a default route | that device should be on the list |
+| A member talks with a non-member | an unlisted TAP, an unlisted veth on a bridge, or an encrypted tunnel without a default route | that device should be on the list |
 | The same, from the other side | an encrypted tunnel behind `uplinks` | it hides members from the uplink |
+| A member's frame that has come in at no device, from another link address | any other device | that is a guest on a macvlan |
 | A frame between a member and an address outside all of the machine's subnets | a port of an attached bridge | another router is on that bridge |
 
 Only a bridged TAP is then closed. Any other device may be the link to another router, whose members have paid there.
 
 A start also makes the time since the last stop a gap, if it finds a flaw, another program in front, guests on the macvlans or ipvlans of a members' port, or a port without programs that the barrier could not hold.
 
-A forgotten uplink is found by a default route in any table. One with only narrower routes, as to an exchange, looks like a members' link, and the manual says so.
+A forgotten uplink is found by a default route in any table, or by routes that add up to a public /8, as a BGP router's do. One with fewer looks like a members' link, and is a known issue. Packets cannot tell it either, as members also talk with a provider's own hosts.
+
+A tester (a model) found the first rules too narrow and too wide. A container on a bridge of its own, as Proxmox's firewall makes, passed a block. A bridge was refused for a default route in a side table, though it had one port. And one guest's router advertisement gave the host a default route, which closed that guest's whole bridge, so those routes no longer count.
 
 **Not built.** Refusing `uplinks` wherever a rule masquerades would refuse every host with Docker or libvirt. Reading the tracked connections for members was drafted, and dropped when the programs learnt to charge the source from before NAT.
 

@@ -43,7 +43,8 @@ inline Layout made_up_layout(const std::vector<std::string>& lines) {
   layout.are_uplinks = sets.contains("uplink");
   layout.ports = sets[layout.are_uplinks ? "uplink" : "attach"];
   layout.addressed = sets["addressed"];
-  layout.default_ways = sets["default"];
+  layout.default_ways = layout.main_ways = sets["default"];
+  layout.default_ways.merge(sets["other-table"]);
   layout.with_guests = sets["guests"];
   layout.in_flowtables = sets["flowtable"];
   layout.timed = sets["timed"];

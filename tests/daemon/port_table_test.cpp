@@ -48,6 +48,11 @@ TEST(PortTable, TakesARoutedBridgeOrAVlanOfIt) {
             "");
 }
 
+TEST(PortTable, TakesABridgeWithADefaultRouteOfAnotherTableOrWithOnePort) {
+  EXPECT_EQ(flaws_of({"a card in br0", "b card in br0", "br0 bridge attach addressed other-table"}), "");
+  EXPECT_EQ(flaws_of({"a card in br0", "br0 bridge attach addressed default"}), "");
+}
+
 TEST(PortTable, TakesAHypervisorByItsGuestsOrByItsUplink) {
   EXPECT_EQ(flaws_of({"eno1 card in br0", "tap0 tun in br0 attach", "tap1 tun in br0 attach",
                       "br0 bridge default"}),
@@ -121,7 +126,7 @@ TEST(PortTable, RefusesTheCardOfMacvlanGuestsAsAMembersPortIfItLeadsOutside) {
 
 TEST(PortTable, RefusesAndClosesAForgottenUplink) {
   EXPECT_THAT(flaws_of({"wan0 card uplink default", "wan1 card default"}),
-              EndsWith("name it in `uplinks` too [wan1]"));
+              EndsWith("name it in `uplinks` too, or use `attach` [wan1]"));
   EXPECT_THAT(flaws_of({"wan0 card uplink", "vpn gre bare on wan0 default"}), EndsWith("[vpn]"));
   EXPECT_THAT(flaws_of({"wan0 card uplink", "wan1 card in br1", "br1 bridge default"}),
               EndsWith("[wan1 br1]"));

@@ -32,6 +32,12 @@ TEST(Roles, WatchesUnlistedGuestsAndTunnelsForMembersButNoCardOrDefaultWay) {
               ElementsAre("tap1", "box", "wg0"));
 }
 
+TEST(Roles, WatchesAContainerOnABridgeOfItsOwnThoughNoPortExists) {
+  EXPECT_THAT(those_with(kMayHideMember, {"box veth far in fwbr", "fwbr bridge", "in veth peer out in fwbr",
+                                          "out veth peer in in br0", "br0 bridge", "eno1 card in br0"}),
+              ElementsAre("box"));
+}
+
 TEST(Roles, WatchesNoGuestBehindAnUplinkOrUnderAnAttachedBridge) {
   EXPECT_THAT(those_with(kMayHideMember, {"br0 bridge", "eno1 card in br0 uplink", "tap0 tun in br0"}),
               IsEmpty());

@@ -191,6 +191,25 @@ class Router(PortsTest):
         self.expect_healthy()
         self.assertTrue(answers("customer", SECOND_OUTSIDE))
 
+    def test_routes_to_much_of_the_internet_show_an_uplink_but_private_or_advertised_ones_do_not(self):
+        self.lay_uplink()
+        lay_link("wan1", "internet", ("203.0.113.1",), (SECOND_OUTSIDE,), "eth1")
+        for route in "10.0.0.0/8", "64.0.0.0/9", "default proto ra":
+            on_router(f"ip route add {route} via {SECOND_OUTSIDE}")
+        time.sleep(2)
+        self.assertEqual(self.problems(), "")
+        on_router(f"ip route add 65.0.0.0/9 via {SECOND_OUTSIDE}")
+        self.expect_problem("leaves by wan1")
+
+    def test_a_member_on_a_macvlan_of_a_device_that_is_no_port_is_named(self):
+        self.lay()
+        on_router("ip link add box link wan0 netns customer type macvlan")
+        for step in "link set box up", "address add 198.51.100.9/24 dev box":
+            run(f"ip {step}", "customer")
+        self.router.tidegate("group set shop --cap 20Mbps --members 198.51.100.9 --wait")
+        with Flow("198.51.100.9", CAP / 10):
+            self.expect_problem("a guest on a macvlan or macvtap of wan0")
+
     def test_a_members_packets_that_go_into_a_vpn_behind_an_uplink_are_named_and_a_gap(self):
         self.lay_uplink()
         time.sleep(2)

@@ -40,7 +40,8 @@ class Layout {
   bool are_uplinks = false;  // Otherwise those face the members.
 
   DeviceSet addressed;       // They have an address beyond their link's own.
-  DeviceSet default_ways;    // A default route leaves by them.
+  DeviceSet default_ways;    // A default route leaves by them, or routes to much of the Internet do.
+  DeviceSet main_ways;       // Those of them that are so in the main table.
   DeviceSet with_guests;     // Ports that take frames for a macvtap, or for a container's macvlan.
   DeviceSet to_own_tunnels;  // Veths into a namespace to which a tunnel of this one has been moved.
   DeviceSet timed;           // Their queues send by delivery time, so no stamp passes them.

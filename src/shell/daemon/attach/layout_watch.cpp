@@ -8,6 +8,7 @@
 #include <net/if.h>
 
 #include <array>
+#include <cmath>
 #include <fstream>
 
 #include "base/status.h"
@@ -33,13 +34,7 @@ std::string_view attributes_of(std::string_view entry) {
   return entry.substr(std::min(entry.size(), sizeof(Header)));
 }
 
-// The devices of a default route, in any table. VPNs split theirs in halves, and 2000::/3 is all of IPv6's
-// Internet.
-DeviceSet default_ways_in(std::string_view entry) {
-  const auto route = value_of<rtmsg>(entry);
-  if (route.rtm_type != RTN_UNICAST || (route.rtm_family != AF_INET && route.rtm_family != AF_INET6) ||
-      route.rtm_dst_len > (route.rtm_family == AF_INET ? 1 : 3))
-    return {};
+DeviceSet devices_of_route(std::string_view entry) {
   DeviceSet ways{value_of<int>(find_attribute(attributes_of<rtmsg>(entry), RTA_OIF))};
   for (std::string_view hops = find_attribute(attributes_of<rtmsg>(entry), RTA_MULTIPATH); !hops.empty();) {
     const auto hop = value_of<rtnexthop>(hops);
@@ -49,6 +44,21 @@ DeviceSet default_ways_in(std::string_view entry) {
   ways.erase(0);
   return ways;
 }
+
+// How much of the Internet a route leads to. From 1, which is a /8 or IPv6's /16, that is more than a
+// provider's members have, so it counts as a default route. Any guest can send a router advertisement.
+double reach_of(std::string_view entry) {
+  const auto route = value_of<rtmsg>(entry);
+  const bool is_ipv4 = route.rtm_family == AF_INET;
+  if (route.rtm_type != RTN_UNICAST || route.rtm_protocol == RTPROT_RA ||
+      (!is_ipv4 && route.rtm_family != AF_INET6))
+    return 0;
+  const auto first = value_of<std::uint8_t>(find_attribute(attributes_of<rtmsg>(entry), RTA_DST));
+  const bool is_public = is_ipv4 ? first != 10 && first != 100 && first < 224 : first >> 5U == 1;
+  return is_public || route.rtm_dst_len <= 1 ? std::ldexp(1, (is_ipv4 ? 8 : 16) - route.rtm_dst_len) : 0;
+}
+
+bool is_in_main_table(std::string_view entry) { return value_of<rtmsg>(entry).rtm_table == RT_TABLE_MAIN; }
 
 // The name after `indev` in a filter. Empty if it has none.
 std::string incoming_device_of(std::string_view filter) {
@@ -144,9 +154,10 @@ bool LayoutWatch::has_new_default_route() {
   bool has_one = false;
   const bool is_whole =
       netlink::read_notices(route_changes_, [&](std::uint16_t type, std::string_view entry) {
-        DeviceSet ways = default_ways_in(entry);
-        has_one |= !ways.empty();
-        if (type == RTM_NEWROUTE) default_ways_.merge(ways);
+        const double reach = reach_of(entry);
+        has_one |= reach >= 1;
+        are_routes_stale_ |= reach > 0 && list_.are_uplinks;
+        if (reach >= 1 && type == RTM_NEWROUTE) default_ways_.merge(devices_of_route(entry));
       });
   are_routes_stale_ |= has_one || !is_whole;
   return has_one;
@@ -156,10 +167,17 @@ absl::Status LayoutWatch::read_routes() {
   std::ignore = has_new_default_route();
   const Instant start = local_now();
   if (!are_routes_stale_ || start < routes_due_) return absl::OkStatus();
-  DeviceSet ways;
-  TIDEGATE_TRY(netlink::dump_once(RTM_GETROUTE, netlink::bytes_of(rtmsg{}),
-                                  [&](std::string_view entry) { ways.merge(default_ways_in(entry)); }));
-  default_ways_ = std::move(ways);
+  std::map<std::pair<int, bool>, double> reaches;
+  const auto take = [&](std::string_view entry) {
+    const double reach = reach_of(entry);
+    for (const int device : devices_of_route(entry)) reaches[{device, is_in_main_table(entry)}] += reach;
+  };
+  TIDEGATE_TRY(netlink::dump_once(RTM_GETROUTE, netlink::bytes_of(rtmsg{}), take));
+  default_ways_ = main_ways_ = {};
+  for (const auto& [way, reach] : reaches) {
+    if (reach >= 1) default_ways_.insert(way.first);
+    if (reach >= 1 && way.second) main_ways_.insert(way.first);
+  }
   are_routes_stale_ = false;
   routes_due_ = after_rest(start);
   return absl::OkStatus();
@@ -233,6 +251,7 @@ absl::StatusOr<Layout> LayoutWatch::read(const std::vector<DeviceAddress>& addre
     if (!own.is_for_its_link) layout.addressed.insert(own.device);
   }
   layout.default_ways = default_ways_;
+  layout.main_ways = main_ways_;
   layout.asked_for = asked_for_;
   layout.timed = timed_;
   layout.bridges_call_firewall =

@@ -34,6 +34,7 @@ class LayoutWatch {
   PortList list_;
   DeviceSet ports_;
   DeviceSet default_ways_;
+  DeviceSet main_ways_;
   DeviceSet in_flowtables_;
   DeviceSet asked_for_;
   DeviceSet timed_;

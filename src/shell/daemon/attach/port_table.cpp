@@ -58,16 +58,14 @@ std::optional<Flaw> bond_rule(const Layout& layout, const Device& port) {
 // A bridge's hooks see only what the machine routes to and from it.
 std::optional<Flaw> bridge_rule(const Layout& layout, const Device& port) {
   const int bridge = layout.bridge_of(port.index);
-  if (bridge == 0) return std::nullopt;
+  if (bridge == 0 || (!layout.are_uplinks && layout.lowers_of(bridge).size() < 2)) return std::nullopt;
   const DeviceSet above = layout.all_on({port.index});
-  const auto is_its_port = [&](const auto& entry) { return entry.second.master == bridge; };
   const char* sign = nullptr;
   if (layout.are_uplinks) {
     sign = "";
-  } else if (first_in_both(above, layout.default_ways) != 0) {
+  } else if (first_in_both(above, layout.main_ways) != 0) {
     sign = ", and a default route shows that one of them leads outside";
-  } else if (first_in_both(above, layout.addressed) == 0 &&
-             std::ranges::count_if(layout.devices(), is_its_port) > 1) {
+  } else if (first_in_both(above, layout.addressed) == 0) {
     sign = ", and it has no address to route by";
   } else {
     return std::nullopt;
@@ -110,7 +108,7 @@ std::optional<Flaw> flowtable_rule(const Layout& layout, const Device& port) {
 // What such a guest sends goes out of the port, so the programs would look up the wrong end.
 std::optional<Flaw> guest_rule(const Layout& layout, const Device& port) {
   if (layout.are_uplinks || !layout.with_guests.contains(port.index) ||
-      first_in_both(layout.all_on({port.index}), layout.default_ways) == 0)
+      first_in_both(layout.all_on({port.index}), layout.main_ways) == 0)
     return std::nullopt;
   return Flaw{
       "a default route leaves by it, and guests on its macvlans would have no caps: name it in `uplinks`"};
@@ -139,9 +137,11 @@ void find_forgotten_uplinks(const Layout& layout, std::vector<Flaw>& flaws) {
     DeviceSet closed = layout.stack_of(index);
     std::erase_if(closed, [&](int lower) { return sound.contains(lower) && lower != index; });
     const bool is_switch = layout.bridge_of(index) != 0 || layout[index].kind == "openvswitch";
-    flaws.push_back({fmt::format("a default route leaves by {}, past the uplinks: name {} in `uplinks` too",
-                                 layout[index].name, is_switch ? "its port to the outside" : "it"),
-                     sound.contains(index) ? DeviceSet() : closed});
+    flaws.push_back(
+        {fmt::format(
+             "a default route leaves by {}, past the uplinks: name {} in `uplinks` too, or use `attach`",
+             layout[index].name, is_switch ? "its port to the outside" : "it"),
+         sound.contains(index) ? DeviceSet() : closed});
   }
 }
 
@@ -174,10 +174,13 @@ Flaw flaw_of_stray(const Layout& layout, int index) {
   if (layout.are_uplinks)
     return {
         fmt::format("members' packets pass the uplinks inside {}: name it in `uplinks` too", device.name)};
-  if (first_in_both(layout.all_on({index}), layout.ports) != 0) {
+  if (first_in_both(layout.all_on({device.master}), layout.ports) != 0) {
     return {fmt::format("members reach another router across the bridge {}, without caps: {}",
                         layout[device.master].name, kForBridges)};
   }
+  if (device.kind != "tun" && !is_encrypted_tunnel(device) && (device.kind != "veth" || device.master == 0))
+    return {fmt::format("a member is a guest on a macvlan or macvtap of {}: name the card in `uplinks`",
+                        device.name)};
   // A guest's TAP leads to nothing else. Any other device may be a link to another router.
   return {fmt::format("a member is behind {}, which is no port: name it in `attach`", device.name),
           device.kind == "tun" && device.master != 0 ? DeviceSet{index} : DeviceSet()};

@@ -15,12 +15,12 @@ std::uint64_t traits_of_kind(const Device& device) {
 
 // Whether it looks like a port that has been forgotten. Cards do not, as other routers' members come by
 // those. Nothing tells an uplink whose packets a tunnel has encrypted.
-bool may_hide_member(const Layout& layout, const Device& device, const DeviceSet& on_ports) {
+bool may_hide_member(const Layout& layout, const Device& device) {
   if (layout.default_ways.contains(device.index)) return false;
   if (is_encrypted_tunnel(device) || (device.kind == "tun" && carries_bare_ip(device))) return true;
   return !layout.are_uplinks && !is_own_tap(device) &&
          (device.kind == "tun" ||
-          (device.kind == "veth" && device.leads_elsewhere && on_ports.contains(device.master)));
+          (device.kind == "veth" && device.leads_elsewhere && layout.lowers_of(device.master).size() > 1));
 }
 
 // A flowtable goes down through VLANs and bridges. `vlan` is the tag that the port's frames have at `upper`.
@@ -71,7 +71,6 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
   }
   port_by_bridge.erase(0);
   const DeviceSet below_ports = layout.stack_of(layout.ports);
-  const DeviceSet on_ports = layout.all_on(layout.ports);
 
   std::map<Place, DeviceFacts> all;
   for (const auto& [index, device] : layout.devices()) {
@@ -91,7 +90,7 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
     add(kOnlyOwnFrames, layout.unshared.contains(index));
     add(kBelowFirewall, has_port_above && (layout.bridges_call_firewall || master.calls_firewall));
     add(kAskedFor, layout.asked_for.contains(index) && has_ethernet_headers(device) && device.kind != "ifb");
-    add(kMayHideMember, !below_ports.contains(index) && may_hide_member(layout, device, on_ports));
+    add(kMayHideMember, !below_ports.contains(index) && may_hide_member(layout, device));
   }
   if (!layout.in_flowtables.empty()) add_undersides(layout, all);
   return all;

@@ -178,6 +178,9 @@ extern "C" {
   auto& frame = reinterpret_cast<Frame&>(*words);
   if (is_released(*packet))
     return std::bit_cast<unsigned long>(dues_after_release(*packet, frame, (is_port | is_under_port) != 0));
+  // So it is from the guest of a macvlan, unless it is the machine's own.
+  const bool starts_here =
+      packet->ingress_ifindex == 0 && !has_stamps(*packet) && frame.protocol != kFragment;
   Dues dues{static_cast<Step>(judge_outgoing(packet, words, is_ip, is_port))};
   if (dues.step == Step::kDrop) core->overflowed_packets.add(1);
   if (is_ip == 0) return std::bit_cast<unsigned long>(dues);
@@ -191,6 +194,9 @@ extern "C" {
         (is_under_port != 0 || (dues.step == Step::kCollect && has_trait(packet->ifindex, kBelowFirewall)));
     if (frame.link_bytes == 0 && has_trait(packet->ifindex, kMayHideMember))
       look_for_stray(packet, words, static_cast<unsigned>(opposite(incoming_end())));
+    if (starts_here && dues.step == Step::kDepart && !shared().has_uplinks && frame.link_bytes != 0 &&
+        !has_own_link_address(*packet, LinkEnd::kSender))
+      look_for_stray(packet, words, static_cast<unsigned>(Direction::kEgress));
   }
   return std::bit_cast<unsigned long>(dues);
 }
@@ -205,10 +211,10 @@ bool is_usual(const Packet& packet, const Frame& frame) {
          (packet.sk == nullptr || !shared().own_filter.may_hold(frame.header.source));
 }
 
-// Of the packets without a stamp, a side device looks at none but on a few kinds of device.
+// Of the packets without a stamp, a side device mostly looks only at those that have come in at no device.
 bool concerns_side(const Packet& packet) {
-  const unsigned watched = packet.ingress_ifindex == 0 ? kMayHideMember | kInner : kMayHideMember;
-  return has_stamps(packet) || must_vouch(packet) || has_trait(packet.ifindex, watched);
+  return has_stamps(packet) || packet.ingress_ifindex == 0 || must_vouch(packet) ||
+         has_trait(packet.ifindex, kMayHideMember);
 }
 
 template <bool kIsPort>
