@@ -508,7 +508,7 @@ unlisted guest, a guest that is missing at the start, and MACsec over an attache
 
 | tests that went | why | what took their place |
 | --- | --- | --- |
-| The 20 rows of the old judge, and `test_attach_modules.py` | They had one direction each, and no block | The table has both directions, a block and `status`. It drops nothing at the firewall, and lacks the rows for frames to other hosts and for forged sources |
+| The 20 rows of the old judge, and `test_attach_modules.py` | They had one direction each, and no block | The table has both directions, a block and `status`. It drops nothing at the firewall, and leaves forged sources to a test of their own |
 | Uploads that the firewall, a missing route or a second member's cap drops are not billed | They now are | `test_a_members_port_bills_the_uploads_*`, `test_an_uplink_bills_the_downloads_*`. Between members, the source's bill must be what a firewall counter behind its port saw |
 | The source's cap holds after waits for ARP, reassembly or a second member, and pays for the router's fragments. A flood to a blocked member costs its sender nothing. Both ends are told of a drop | The cap holds at the port. They had 200%, 118%, 101.1% and 102% | Nothing |
 | Mirrors and the firewall's copies pay nothing at an attached device | A copy that crosses a port pays | Rows with `mirror`, to another device |
@@ -530,7 +530,8 @@ floor from the best second of 15, as the old judge did, and the tests with a rea
 
 Of the testers' 34 scripts about routers, five stop passing only because a packet that is dropped behind a members' port is
 billed: `bridge-with-a-queue-bills-drops`, `mirror-takes-the-bill`, `outgoing-ifb-hides-its-queue`, `tunnel-hides-the-uplink`
-and `veth-between-bridges`. Their caps hold, at 99.9 to 100%.
+and `veth-between-bridges`. Their caps hold, at 99.9 to 100%. A sixth showed that a stranger who forged
+its address could use up a member's cap. That was mended.
 
 **The second checker** called a run on attached servers broken, with a source at 102.6% and its bill too high. Both were
 packets between members, which the destination's cap had held or dropped behind the source's port. For such packets on

@@ -200,6 +200,19 @@ def gre_to_member(_):
     move_member_into("gre1")
 
 
+def l2tp_from_member(scene):
+    """The member is the outer address."""
+    make_room("lan0")
+    ends = GATEWAYS[0], MEMBERS[0]
+    for (host, _, end), (near, far) in zip(ENDS, (ends, ends[::-1])):
+        run_or_skip(f"ip l2tp add tunnel tunnel_id 1 peer_tunnel_id 1 encap udp local {near} remote {far} "
+                    "udp_sport 1702 udp_dport 1702", host)
+        run_or_skip("ip l2tp add session name l2 tunnel_id 1 session_id 1 peer_session_id 1", host)
+        on(host, "ip link set l2 up mtu 1500", f"ip address add 100.64.9.{end}/24 dev l2")
+    run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+    scene.member, scene.members, scene.overheads = ("customer", "100.64.9.2"), [MEMBERS[0]], (0, 54)
+
+
 def fq_queues(scene):
     """It goes by a packet's delivery time."""
     for device in scene.wires:

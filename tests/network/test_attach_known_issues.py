@@ -147,18 +147,21 @@ class KnownIssuesOfIpsec(RouterTest):
             eventually(lambda: flow.sent > 8000)
         return flow
 
-    def test_known_issue_caps_the_outer_address_though_a_rule_sets_the_priority(self):
-        flow = self.upload_with_a_priority(MEMBERS[0])
-        self.assertGreater(len(flow.times), 0.9 * flow.sent, GONE)
-        self.assertEqual(self.billed("egress"), 0)
+    def test_bills_and_blocks_the_outer_address_though_a_rule_sets_the_priority(self):
+        self.expect_bill("egress", self.upload_with_a_priority(MEMBERS[0]))
+        self.router.tidegate("group set acme --cap blocked --wait")
+        with Flow(BEYOND, CAP / 100) as flow:
+            eventually(lambda: flow.sent > 50)
+        self.assertEqual(flow.times, [])
 
     def test_known_issue_an_inner_members_packets_may_wait_though_a_filter_accepts_them_too(self):
         flow = self.upload_with_a_priority(BEYOND, "tc qdisc add dev lan0 clsact",
                                            "tc filter add dev lan0 ingress u32 match u32 0 0 classid :1")
         self.assertLess(len(flow.times), flow.sent / 4, GONE)
-        self.expect_bill("egress", flow)
+        eventually(lambda: self.billed("egress") >= LENGTH * len(flow.times), 20)
+        self.assertLessEqual(self.billed("egress"), LENGTH * flow.sent)
 
-    def test_without_the_filter_they_do(self):
+    def test_an_inner_members_packets_may_wait_though_a_rule_sets_their_priority(self):
         flow = self.upload_with_a_priority(BEYOND)
         self.expect_full_cap(flow)
         self.expect_bill("egress", flow)

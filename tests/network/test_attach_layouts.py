@@ -145,6 +145,7 @@ TABLE = {
         (POLICED, UPLINK, mod.xfrm_device),
         (POLICED, attach("secret"), mod.xfrm_device),
         (marked("secret"), CARD, mod.xfrm_device),
+        (POLICED, CARD, mod.l2tp_from_member),
         (POLICED, CARD, mod.ipsec_to_peer),
         (POLICED, UPLINK, mod.ipsec_to_member),
         (POLICED, UPLINK, mod.gre_to_member),

@@ -16,6 +16,7 @@ from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_progr
                              skip_without_bpf, slow_down)
 from flows import (CAP, LENGTH, SO_RCVBUFFORCE, UDP_SEGMENT, Flow, answers, fullest_second, socket_on,
                    socket_pair)
+from host import floor
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
 from wiring import bridge_over, on_router, spare_port
@@ -346,6 +347,24 @@ class Packets(RouterTest):
             sender.bind(("far", 0))
             sender.send(bytes.fromhex("020000000002 020000000001 0800") + ip + struct.pack("!4H", 9, 9, 8, 0))
             self.expect_bytes("ingress", 28 * len(drain(receiver)))
+
+    def test_a_stranger_who_forges_a_members_address_behind_another_port_costs_it_nothing(self):
+        self.lay(cap=None)
+        lay_link("lan1", "internet", ("100.64.1.1",), ("100.64.1.2",), "eth1")
+        on_router("sysctl -w net.ipv4.conf.all.rp_filter=1", f"ip route add 192.0.2.9 via {OUTSIDE[0]}")
+        run("ip route add 192.0.2.9 via 100.64.1.1", "internet")
+        self.router.write_region(["lan0", "lan1"])
+        self.start()
+        forged = Flow(MEMBERS[0], 2 * CAP, sockets=[socket_on("internet", address, socket.SOCK_DGRAM)
+                                                    for address in (MEMBERS[0], "0.0.0.0")])
+        forged.target = "192.0.2.9", 9
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            eventually(lambda: flow.times)
+            with forged, floor(self):
+                since = time.time() + 1
+                eventually(lambda: fullest_second(flow, since=since) > 0.9 * CAP, 15)
+        self.expect_full_cap(flow)
+        self.expect_bill("egress", flow)
 
     def test_a_member_with_two_links_pays_at_the_entry_of_both(self):
         """If it changed between that and the exit, its packets could overtake each other."""
