@@ -14,4 +14,4 @@
 
 **What is left.** By reading, SRv6 is billed as it leaves in `inline` mode, with a tunnel source that is not the router's own, and for packets that come in as fragments.
 
-**Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `srv6_to_peer` in `test_attach_layouts.py`.
+**Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `srv6_to_peer` in `test_attach_layouts.py`. One that comes in as fragments is still billed 64 bytes too much for each.

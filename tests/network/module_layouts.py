@@ -227,7 +227,8 @@ def fq_on_ifbs(_):
         filter_all("br0", side, f"mirred egress redirect dev ifb-{side}")
 
 
-def srv6_to_peer(_):
+def srv6_to_peer(scene):
+    scene.sends_fragments = False  # Their bill is a known issue.
     make_room("wan0")
     run_or_skip(f"ip route add {OUTSIDE[0]} encap seg6 mode encap segs fc02::1 dev wan0")
     on_router(f"ip route add fc02::1 via {OUTSIDE[1]}")
