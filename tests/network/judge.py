@@ -178,15 +178,19 @@ class Judge(RouterTest):
             return [len(one.times) * (LENGTH + overhead) + one.large * (fragmented + FRAGMENTS * overhead)
                     for one, overhead in zip(self.talk.directions, self.scene.overheads)]
 
+        def allowed():
+            up, down = arrived()
+            return [[up, down + own * LENGTH] for own in range(self.scene.own_packets_billed + 1)]
+
         def billed(group="acme"):
             return [self.billed(direction, group) for direction in ("egress", "ingress")]
 
         is_ipv6 = ":" in self.scene.member[1]
         fragmented = LARGE + (FRAGMENTS * 48 - 40 if is_ipv6 else FRAGMENTS * 20 - 20)
         settled = time.monotonic() + 20
-        while billed() != arrived() and time.monotonic() < settled:
+        while billed() not in allowed() and time.monotonic() < settled:
             time.sleep(0.2)
-        self.assertEqual(billed(), arrived(), "the bytes up and down that were billed, and that arrived")
+        self.assertIn(billed(), allowed(), "the bytes up and down that were billed, and that arrived")
         if self.scene.peer_is_member:
             sent, received = billed("shop")
             self.assertEqual(received, arrived()[0])

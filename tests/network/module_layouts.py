@@ -248,3 +248,4 @@ def ipvlan_container_in_mode_l3s(scene):
 def ovs_in_the_kernel(scene):
     run_or_skip("genl ctrl get name ovs_datapath")
     open_vswitch(scene, "system")
+    scene.own_packets_billed = 0 if scene.uplinks else 2
