@@ -46,7 +46,11 @@ An IPv4 address fits in the stamp, so those packets need no record. Linux clears
 socket, so `tc_index`, the priority and a hash of the inner header stand in, as before. I first left the hash out. A filter
 and a rule together then let 201% through, which 0.5.0 did not.
 
-The same stamp closes NAT behind an uplink, in both directions, so that needed no refusal. WireGuard erases all three
+The same stamp closes NAT behind an uplink, in both directions, so that needed no refusal. I missed pools, whose
+addresses are routed to the machine but are not its own, and a tester's download got 208 Mbps through a cap of 10. So an uplink
+also stamps what comes in for no group, and the exit looks at its destination again.
+
+WireGuard erases all three
 carriers. A member therefore pays at the port for its data, which the first four bytes show, even if that is for the machine.
 
 A stranger behind one port can forge the address of a member behind another, and `rp_filter` drops that only afterwards. The
@@ -80,6 +84,8 @@ below a VXLAN port, and 111% for a flooded flow whose other copies went on. One 
 - **Choosing the daemon's thread by the flow.** NAT changes that between a port and an exit, and fragments were overtaken.
   It goes by the member now.
 - **Taking a device without Ethernet headers at its word.** IPsec puts the outer one back, so all uploads passed an `xfrm` port.
+- **Replacing all outgoing programs first.** In a reload from `attach` to `uplinks`, a few packets met no port. Both hooks of
+  the ports now come first.
 - **A guess that was wrong.** A macvlan's container seemed to get 217% of its cap, and I blamed frames for another link
   address. The cap held: packets that had waited lacked a time of arrival, so the receiver stamped them as it read them.
 

@@ -1,9 +1,10 @@
 """A process of the last release hands an attached router over to this one, and takes it back.
 
-It is not in the suite, as it needs a build of that release.
+It is not in the suite, as TIDEGATE_LAST_RELEASE must name that release's program.
 
-Usage: test_attach_releases.py TIDEGATE_PROGRAM NO_TCX_LIBRARY LAST_RELEASES_PROGRAM [TEST]
+Usage: test_attach_releases.py TIDEGATE_PROGRAM NO_TCX_LIBRARY [TEST]
 """
+import os
 import socket
 import sys
 import time
@@ -69,5 +70,6 @@ class Releases(RouterTest):
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
-    this_release, no_tcx, RouterTest.program = sys.argv.pop(1), sys.argv.pop(1), sys.argv.pop(1)
+    this_release, no_tcx = sys.argv.pop(1), sys.argv.pop(1)
+    RouterTest.program = os.path.abspath(os.environ["TIDEGATE_LAST_RELEASE"])
     unittest.main()

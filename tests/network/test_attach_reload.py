@@ -178,6 +178,19 @@ class Reload(RouterTest):
         self.assertEqual(self.router.nodes["s0"].wait(30), 0)
         eventually(lambda: answers("customer", OUTSIDE[0]), 10)
 
+    def test_no_packet_passes_a_block_as_attach_and_uplinks_take_turns(self):
+        """The other devices make each change of programs last."""
+        self.lay("blocked")
+        for number in range(30):
+            run(f"ip link add spare{number} up type bridge", "router")
+        with Flow(MEMBERS[0], 5 * CAP) as out, Flow(MEMBERS[0], 5 * CAP, inwards=True) as back:
+            for _ in range(2):
+                self.router.write_region([], uplinks=["wan0"])
+                self.router.replace_server()
+                self.router.write_region(["lan0"])
+                self.router.replace_server()
+        self.assertEqual(out.times + back.times, [])
+
     @unittest.skipUnless(os.environ.get("TIDEGATE_LAST_RELEASE"), "it takes the last release")
     def test_the_last_release_forwards_for_all_behind_a_bridge_that_it_has_taken_over(self):
         programs = (self.program, str(pathlib.Path(os.environ["TIDEGATE_LAST_RELEASE"]).absolute()))

@@ -316,6 +316,17 @@ TEST_F(Verdicts, AMemberBehindNatPaysBothWaysAtAnUplink) {
               has({kPassed, kPassed}, {{ingress(kFirst), kLength}}));
 }
 
+TEST_F(Verdicts, ADownloadPaysIfNatTurnsItFromAnAddressOfNobodysToAMember) {
+  shared_.has_uplinks = true;
+  describe(0, kBridged);  // Or these frames would be taken for a macvlan's.
+  constexpr const char* kPool = "192.0.2.5";
+  EXPECT_THAT(send({{program->port_in, kOutside, kPool}, {program->side_out, kOutside, kMember, 1}}),
+              has({kPassed, kPassed}, {{ingress(kFirst), kLength}}));
+  const Outcome plain = send({{program->port_in, kOutside, kPool}, {program->side_out, kOutside, kPool, 1}});
+  EXPECT_THAT(plain, has({kPassed, kPassed}));
+  EXPECT_EQ(plain.time, 0);
+}
+
 TEST_F(Verdicts, AQueueThatTakesTheStampOffAMasqueradedPacketLeavesAGap) {
   shared_.has_uplinks = true;
   describe(2, kInner);

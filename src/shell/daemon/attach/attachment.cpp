@@ -233,12 +233,11 @@ absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults)
     const Duty duty = layout_.ports.contains(index) ? Duty::kPort : Duty::kSide;
     duties.emplace_back(index, closed.contains(index) ? Duty::kClosed : duty);
   }
-  // The ports come first, as the other devices cannot read the stamps of an earlier daemon's.
-  std::ranges::stable_sort(duties, {}, &std::pair<int, Duty>::second);
   absl::Status result;
   is_whole_ = true;
-  for (const Hook::Side side : Hook::kSides) {
+  const auto place = [&](bool of_ports, Hook::Side side) {
     std::erase_if(duties, [&](const auto& entry) {
+      if ((entry.second == Duty::kPort) != of_ports) return false;
       const Device& device = layout_[entry.first];
       const absl::Status status = keep_first({device.index, side}, entry.second);
       // A device that is down, or has just been deleted, needs no program.
@@ -251,6 +250,11 @@ absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults)
       }
       return true;
     });
+  };
+  // The ports come first. The other devices cannot read the stamps of an earlier daemon's, and may have been
+  // its ports.
+  for (const bool of_ports : {true, false}) {
+    for (const Hook::Side side : Hook::kSides) place(of_ports, side);
   }
   placed_ = {duties.begin(), duties.end()};
   return result;

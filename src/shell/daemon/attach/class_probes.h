@@ -8,10 +8,10 @@
 
 namespace tidegate::attach {
 
-// Finds out whose packets wait in the slow classes of a shaper, which no counter says. The outgoing hook marks
-// one packet of each cap at a time, as its Probe, and a filter on a packet socket sees that leave the queue.
-// So a cap's probes follow each other until one gets stuck. Another outgoing filter could erase the mark, so
-// beside one, a probe is known by its *print*: a hash of some of its bytes.
+// Finds out whose packets wait in the slow classes of a shaper, which no counter says. The outgoing hook
+// marks one packet of each cap at a time, as its Probe, and a filter on a packet socket sees that leave the
+// queue. So a cap's probes follow each other until one gets stuck. Another outgoing filter could erase the
+// mark, so beside one, a probe is known by its *print*: a hash of some of its bytes.
 class ClassProbes {
  public:
   using SlowClasses = std::map<int, std::vector<KernelQueue>>;  // By device.

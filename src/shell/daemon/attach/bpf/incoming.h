@@ -75,6 +75,11 @@ extern "C" {
   return kGoOn;
 }
 
+[[gnu::noinline]] int stamp_for_stranger(__sk_buff* packet) {
+  const bool is_for_macvlan = packet->pkt_type == kForOtherHost && !has_trait(packet->ifindex, kBridged);
+  return is_for_macvlan || Stamp::of_stranger().put_on(*packet) ? kGoOn : kDrop;
+}
+
 [[gnu::noinline]] int pass_off_entrance(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return kDrop;
   auto& frame = reinterpret_cast<Frame&>(*words);
@@ -176,7 +181,8 @@ int come_in_at_port(Packet& packet) {
       return pass_off_entrance(&packet, words_of(frame));
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
-  if (payment.action != kGoOn || payment.cap == 0) return payment.action;
+  if (payment.action != kGoOn) return payment.action;
+  if (payment.cap == 0) return shared().has_uplinks ? stamp_for_stranger(&packet) : kGoOn;
   if (shared().has_closed_bills.get()) return kDrop;
   bill(*core, payment.cap, frame.header.length);
   if (payment.cap != kUnpagedCap) frame.paid.at(end) = payment.cap;

@@ -97,6 +97,13 @@ bool is_for_monitor(Packet& packet) {
          !has_trait(packet.ifindex, kBridged) && !has_own_link_address(packet, LinkEnd::kSender);
 }
 
+// NAT comes after an incoming filter's IFB device.
+Step judge_for_stranger(Packet& packet, const Frame& frame) {
+  if (has_trait(packet.ifindex, kReturns)) return pass_on(packet);
+  Stamp::remove_from(packet);
+  return slot_of(frame.header.destination) == kNoGroup ? Step::kDepart : Step::kCollect;
+}
+
 Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
   const Stamp stamp = Stamp::on(packet);
   if (is_unpaid(packet)) {
@@ -109,6 +116,7 @@ Step judge_stamped(Packet& packet, Frame& frame, bool is_port) {
                                     has_trait(packet.ifindex, kInner) && !has_trait(packet.ifindex, kWraps));
     return may_reach_machine ? pass_on(packet) : take_unpaid(packet, frame);
   }
+  if (stamp.is(Stamp::kForStranger)) return judge_for_stranger(packet, frame);
   if (stamp.is(Stamp::kFromMember))
     return is_port ? take_members_source(packet, frame, stamp) : pass_members_source(packet, frame, stamp);
   if (stamp.is_own() && is_own(frame.header.source) && (packet.sk == nullptr || is_own_packet(packet, frame)))

@@ -55,6 +55,8 @@ class Stamp {
     kFromMember,
     // It is forwarded, and the stamp has the caps that it has paid, for the surcharge of any queue ahead.
     kReceipt,
+    // It has come in at an uplink for an address in no group, which NAT may yet turn into a member's.
+    kForStranger,
     kRelease,  // It is on its way back from the daemon, and the stamp names its Release.
   };
 
@@ -67,6 +69,8 @@ class Stamp {
   // past, so they also pass a queue whose device has no program.
   [[nodiscard]] static Stamp of_own() { return Stamp(kOwnRange + shared().stamp_key % kOwnRange); }
   [[nodiscard]] bool is_own() const { return bits_ / kOwnRange == 1 && bits_ == of_own().bits_; }
+
+  [[nodiscard]] static Stamp of_stranger() { return {kForStranger, 0}; }
 
   // Every outgoing hook drops a packet with this.
   [[nodiscard]] static Stamp of_lost_address() { return {kUnpaid, kIsKept}; }
