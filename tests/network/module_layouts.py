@@ -171,6 +171,7 @@ def xfrm_device(_):
 
 
 def ipsec_policy_between(scene, card, host, near, far):
+    scene.sends_fragments = False  # Their bill is a known issue.
     make_room(card)
     member, peer = scene.member[1], scene.peer[1]
     ways = [f"src {member} dst {peer}", f"src {peer} dst {member}"]
@@ -181,7 +182,6 @@ def ipsec_policy_between(scene, card, host, near, far):
 
 
 def ipsec_to_peer(scene):
-    scene.sends_fragments = False  # Their bill is a known issue.
     ipsec_policy_between(scene, "wan0", "internet", UPLINK, OUTSIDE[0])
 
 
