@@ -39,7 +39,9 @@ At first a notice was repeated only with its cap's next plan. On real processes,
 Heartbeats would have reached every allocator without a new message, but have no room for thousands of caps.
 
 **For longer than 10 s.** A silent server may be dead, and the others then owe 90% for good. They have the same messages if it is stalled. So no design covers a backlog of over 11%, and the case above has 10 to 12%.
-A smaller one can be covered. After 10 s, the owner now keeps what the server had seen waiting, up to 8% of the cap for all such servers together, until the server is heard or removed: `Reserves.OfUpTo8Percent*`. In that story the others then hold 92.1%. With 9% they would have about one point left for every other loss.
+A smaller one can be covered. After 10 s, the owner now goes on keeping the reserve, up to 8% of the cap for all such servers together, until the server is heard or removed: `Reserves.OfUpTo8Percent*`. In that story the others then hold 92.1%. With 9% they would have about one point left for every other loss.
+On real processes, a queue of 75 packets that cut its server off for 14 s gave 105.3% before, and at most 101% in three runs after: `test_a_short_backlog_that_has_cut_*`.
+To keep only what the server had seen waiting was tried first. Its reports wait in the same queue, so that was under half of the backlog, and took a longer one from 109.4% only to 105.5%.
 The cost falls only on a server that was lost behind a queue of over 0.25% of a cap's second. Four tests had asked for the whole cap after those 10 s, and now ask for the floor, and for the whole cap once the server is removed.
 
 **A restart of every allocator** forgot a lost server's reserve, which gave a second of 109%. Owners now tell the servers too, every 2 s. Those already pass such notes on to allocators that start, and go by them [in an outage](outage-forgets-a-backlog.md): `Reserves.OutlastTheirServerAndEveryAllocator`.

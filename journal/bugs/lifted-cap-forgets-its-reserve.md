@@ -11,4 +11,7 @@ When a cap is cut or set while the queue is held up, it reserves those bytes, on
 
 **Tests.** `ReservesAndNewCaps.AfterATimeWithoutACap` and `*OfAQueueThatStalledWhileThereWasNoCap`. On real processes, `test_a_backlog_from_before_its_group_had_a_cap_*` went from 139.7% to at most 101%.
 
-**What is left.** An attached router knows only the whole queue's bytes, which would stop any small cap that is set during a stall. So it makes room only for a cap whose rate it had followed. Nor does any server know which waiting packets are of an address that has since joined the group.
+**An address that joins a group** during the stall gave 139.7% too. A stalled relay now classifies its waiting packets again when its table changes, at most every 150 ms, and counts them against their new caps as well: `test_a_backlog_from_before_its_address_joined_*`. They are still billed by the table that they passed.
+A first version waited for the group's limits to be set, which a change of members does not do.
+
+**What is left.** An attached router knows only the whole queue's bytes, which would stop any small cap that is set during a stall. So it makes room only for a cap whose rate it had followed. Nor does it know whose the waiting packets are, if an address changes group.

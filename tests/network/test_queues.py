@@ -175,7 +175,7 @@ class Queues(unittest.TestCase):
     def test_nor_does_a_stalled_class_that_others_overtake(self):
         self.check_cap_through_a_class_that_others_overtake("100kbit")
 
-    def check_cap_through_a_backlog_left_behind(self, set_rate):
+    def check_cap_through_a_backlog_left_behind(self, set_rate, stalled_s=2):
         sending = self.offer(2000, 2.4)
         time.sleep(2)
         set_rate("5mbit")
@@ -183,8 +183,8 @@ class Queues(unittest.TestCase):
         set_rate("8kbit")
         sending.result()
         self.tunnels = [self.enterContext(made_on("s0", lambda: socket.socket(type=socket.SOCK_DGRAM)))]
-        sending = self.offer(2000, 3.5)
-        time.sleep(2)
+        sending = self.offer(2000, stalled_s + 1.5)
+        time.sleep(stalled_s)
         set_rate("1gbit")
         sending.result()
         self.assertLessEqual(fullest_second(self.arrivals()), 1010)
@@ -195,27 +195,47 @@ class Queues(unittest.TestCase):
         self.shape("1gbit", "pfifo limit 1000")
         self.check_cap_through_a_backlog_left_behind(self.set_rate)
 
-    def test_a_backlog_from_before_its_group_had_a_cap_does_not_pass_that(self):
-        point_at_sink(0, "10.0.10.1")
-        self.start("unlimited")
+    def fullest_second_of_a_backlog_from_before(self, change):
         self.shape("8kbit", "pfifo limit 1000")
         self.offer(2000, 0.2).result()
-        network.tidegate(f"group set {self.group} --cap 10Mbps --wait")
+        network.tidegate(f"{change} --wait")
         self.tunnels = [self.enterContext(made_on("s0", lambda: socket.socket(type=socket.SOCK_DGRAM)))]
         sending = self.offer(2000, 3.5)
         time.sleep(2)
         self.set_rate("1gbit")
         sending.result()
-        self.assertLessEqual(fullest_second(self.arrivals()), 1010)
+        return fullest_second(self.arrivals())
 
-    def test_a_backlog_that_has_cut_its_server_off_passes_no_cap(self):
+    def test_a_backlog_from_before_its_group_had_a_cap_does_not_pass_that(self):
+        point_at_sink(0, "10.0.10.1")
+        self.start("unlimited")
+        fullest = self.fullest_second_of_a_backlog_from_before(f"group set {self.group} --cap 10Mbps")
+        self.assertLessEqual(fullest, 1010)
+
+    def test_a_backlog_from_before_its_address_joined_a_group_does_not_pass_that_cap(self):
+        point_at_sink(0, "10.0.10.1")
+        self.start("10Mbps")
+        member = f"{self.group} 100.64.9.{self.groups}"
+        network.tidegate(f"member remove {member} --wait")
+        self.assertLessEqual(self.fullest_second_of_a_backlog_from_before(f"member add {member}"), 1010)
+
+    def check_cap_through_a_backlog_that_cuts_its_server_off(self, most_packets=None, stalled_s=2):
         def set_rate(rate):
             run(f"tc class replace dev eth0 parent 1: classid 1:1 htb rate {rate} quantum 1500", "s1")
         point_at_sink(0, "10.0.10.1")
         self.start("10Mbps", next_hop="10.0.11.1", threads=3)
         self.addCleanup(run, "tc qdisc del dev eth0 root", "s1")
         run("tc qdisc add dev eth0 root handle 1: htb default 1", "s1")
-        self.check_cap_through_a_backlog_left_behind(set_rate)
+        if most_packets:
+            set_rate("1gbit")
+            run(f"tc qdisc add dev eth0 parent 1:1 pfifo limit {most_packets}", "s1")
+        self.check_cap_through_a_backlog_left_behind(set_rate, stalled_s)
+
+    def test_a_backlog_that_has_cut_its_server_off_passes_no_cap(self):
+        self.check_cap_through_a_backlog_that_cuts_its_server_off()
+
+    def test_a_short_backlog_that_has_cut_its_server_off_for_14_s_passes_no_cap(self):
+        self.check_cap_through_a_backlog_that_cuts_its_server_off(most_packets=75, stalled_s=14)
 
     def check_half_of_10_mbps_behind_a_standing_queue(self):
         self.shape("50mbit", "pfifo limit 1000")
@@ -278,6 +298,21 @@ class Queues(unittest.TestCase):
         self.hide_stamps()
         self.start_behind_a_bridge()
         self.check_that_prompt_drops_are_a_gap()
+
+    def test_known_issue_a_link_without_stamps_hides_what_a_filter_on_a_bridges_port_drops(self):
+        self.hide_stamps()
+        self.start_behind_a_bridge()
+        time.sleep(3)  # Until the gap of the restart has closed.
+        before = self.missing_seconds()
+        self.addCleanup(run, "nft delete table bridge drops", "s1")
+        run("nft add table bridge drops", "s1")
+        run("nft add chain bridge drops out { type filter hook output priority 0 ; }", "s1")
+        run("nft add rule bridge drops out ip protocol udp drop", "s1")
+        self.offer(100, 0.2).result()
+        self.assertEqual(self.arrivals(), [])
+        self.check_bill(self.sent)
+        shows = "shows: dropped packets are billed" if self.missing_seconds() == before else "does not show."
+        print("Known issue own-queue-drops-are-billed", shows)
 
     def test_what_goes_to_a_link_that_has_lost_its_carrier_is_not_billed(self):
         self.start("1Gbps")

@@ -21,7 +21,7 @@ inline constexpr Duration kLongestKernelStall = 10s;
 // this much of a cap is kept from then on, until the server is heard or removed.
 inline constexpr Share kMostKeptForGood = to_share(0.08);
 
-// A smaller reserve is neither kept for good nor told to the whole roster. A few fit in the promised 1%.
+// A smaller backlog is neither kept for good nor told to the whole roster. A few fit in the promised 1%.
 inline constexpr Share kSmallReserve = kWholeCap / 400;
 
 // What an owner is to keep unused of a cap if it does not hear from that server.
@@ -44,7 +44,8 @@ struct KeptReserve {
     const auto part = [&](double amount) {
       return cap_bytes > 0 ? to_share(std::min(1.0, amount / cap_bytes)) : share;
     };
-    if (now > until) return bytes.seen > 0 ? std::min(part(bytes.seen), kMostKeptForGood) : 0;
+    const bool is_for_good = bytes.seen > 0 && part(bytes.seen) > kSmallReserve;
+    if (now > until) return is_for_good ? std::min(part(bytes.most), kMostKeptForGood) : 0;
     if (bytes.most == 0) return share;
     return bytes.is_stalled ? part(bytes.most) : std::min(share, part(bytes.most));
   }
@@ -106,8 +107,8 @@ class QueueReserves {
       const std::optional<ProcessMark> heard =
           fleet.servers.size() > orphan.server ? fleet.servers[orphan.server].process : std::nullopt;
       const bool is_old = now > orphan.until;
-      if (heard == orphan.process || (is_old && (heard || share <= kSmallReserve ||
-                                                 std::ranges::count(fleet.roster, orphan.server) == 0))) {
+      if (heard == orphan.process ||
+          (is_old && (heard || share == 0 || std::ranges::count(fleet.roster, orphan.server) == 0))) {
         ended_.push_back(entry.first);
         return true;
       }

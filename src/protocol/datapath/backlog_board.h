@@ -1,6 +1,9 @@
 #pragma once
 
 #include <array>
+#include <mutex>
+#include <set>
+#include <utility>
 
 #include "base/cap_array.h"
 #include "base/published.h"
@@ -18,6 +21,17 @@ class BacklogBoard {
     charged_[cap_id(charge.destination, Direction::kIngress)].add(bytes);
     for (const BacklogDebt::Cap& cap : caps) bytes_[cap.id % bytes_.size()].add(bytes);
   }
+
+  // Says that waiting packets have come under a cap, as their address has changed group.
+  void note_joined(CapId cap) {
+    const std::scoped_lock lock(mutex_);
+    joined_.insert(cap);
+  }
+  [[nodiscard]] std::set<CapId> take_joined() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(joined_, {});
+  }
+
   void set_oldest(Instant sent_at) { oldest_.update(sent_at); }
 
   // Some caps share a count.
@@ -38,6 +52,8 @@ class BacklogBoard {
   alignas(64) Published<Instant> oldest_{kNever};
   alignas(64) std::array<Published<std::int64_t>, 4096> bytes_{};
   CapArray<Published<std::int64_t>> charged_;
+  std::mutex mutex_;
+  std::set<CapId> joined_;
 };
 
 }  // namespace tidegate

@@ -99,6 +99,7 @@ class GateTable {
   // Call it every few milliseconds, with whether packets that have paid are held up in the kernel.
   void follow_kernel_queue(Instant now, bool is_held_up, absl::FunctionRef<KernelQueue(CapId)> queue_of);
   [[nodiscard]] const QueuedCaps& queued() const { return queued_; }
+  [[nodiscard]] QueuedCaps& queued() { return queued_; }
 
   // From now on its shares of these strict caps are shares of what is left beside such a part.
   using KeptBack = absl::btree_map<CapId, double>;

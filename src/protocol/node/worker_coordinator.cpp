@@ -94,6 +94,15 @@ void WorkerCoordinator::follow_kernel_queue(Instant now) {
     if (all.is_stalled(now)) std::ignore = usage_.any_part(group_of(cap), add_own_bytes);
     return queue;
   });
+  if (!all.is_stalled(now)) return;
+  GateTable& gates = policer_.gates();
+  for (const auto& worker : workers_) {
+    for (const CapId cap : worker->backlog_.take_joined()) {
+      for (const GroupId slot : {group_of(cap), gates.limits(group_of(cap)).parent}) {
+        if (slot != kNoGroup) gates.queued().note_cut(now, cap_id(slot, direction_of(cap)));
+      }
+    }
+  }
 }
 
 void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {

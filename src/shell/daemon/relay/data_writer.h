@@ -49,6 +49,10 @@ class DataWriter {
   // Returns the outcomes of such datagrams that have become known. Call it for each batch, and when idle.
   [[nodiscard]] std::span<const DepartureWatch::Outcome> poll_departures(Instant now);
 
+  void for_each_held(const auto& visit) {
+    for (DepartureWatch& watch : watches_) watch.for_each_held(visit);
+  }
+
   // See DepartureWatch.
   [[nodiscard]] Instant delayed_since() const {
     return std::ranges::min(watches_ | std::views::transform(&DepartureWatch::delayed_since));

@@ -8,6 +8,7 @@
 #include "daemon/relay/next_hop.h"
 #include "datapath/backlog_debt.h"
 #include "net/clock.h"
+#include "packet/header.h"
 #include "packet/verdict.h"
 
 namespace tidegate {
@@ -23,6 +24,8 @@ class DepartureWatch {
   struct Payer {
     Charge charge{};
     BacklogDebt::Caps caps;
+    PacketHeader header;
+    Charge joined{};  // The slots that its addresses have gone to while it waits, if any.
   };
 
   struct Outcome {
@@ -45,6 +48,12 @@ class DepartureWatch {
   // Takes the trace of a datagram that has been sent. Unless that has left already, poll() will report on it,
   // and the caller may fill in the result until then.
   [[nodiscard]] Payer* follow(std::size_t outlet, std::shared_ptr<Trace> trace);
+
+  void for_each_held(const auto& visit) {
+    for (OutletState& outlet : outlets_) {
+      for (Followed& one : outlet.followed) visit(one.payer);
+    }
+  }
 
   // A queue that refuses some datagrams may drop others unreported.
   void note_refusal();

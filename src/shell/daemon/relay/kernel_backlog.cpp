@@ -1,5 +1,7 @@
 #include "daemon/relay/kernel_backlog.h"
 
+#include "datapath/kernel_queue.h"
+
 namespace tidegate {
 
 void KernelBacklog::settle(Instant now) {
@@ -11,8 +13,34 @@ void KernelBacklog::settle(Instant now) {
     debt_.remove(payer.caps, payer.charge.length);
     worker_.settle(payer.charge, has_left);
     worker_.backlog().add(payer.charge, payer.caps, -std::int64_t{payer.charge.length});
+    count_as_joined(payer, -1);
     if (is_in_doubt) worker_.doubt_bill();
   }
+  if (KernelQueue{.oldest = delayed_since}.is_stalled(now)) follow_table(now);
+}
+
+// A packet is billed by the table that it passed. But when it leaves, it counts against its present caps.
+void KernelBacklog::follow_table(Instant now) {
+  const std::uint32_t version = worker_.table_version();
+  if (version == table_version_ || now < classified_at_ + KernelQueue::kStalledAfter) return;
+  table_version_ = version;
+  classified_at_ = now;
+  writer_.for_each_held([&](DepartureWatch::Payer& payer) {
+    if (payer.charge.length == 0) return;  // A probe.
+    count_as_joined(payer, -1);
+    worker_.classify({&payer.header, 1}, {&payer.joined, 1});
+    if (payer.joined.source == payer.charge.source) payer.joined.source = kNoGroup;
+    if (payer.joined.destination == payer.charge.destination) payer.joined.destination = kNoGroup;
+    count_as_joined(payer, 1);
+    for (const CapId cap : {cap_id(payer.joined.source, Direction::kEgress),
+                            cap_id(payer.joined.destination, Direction::kIngress)}) {
+      if (group_of(cap) != kNoGroup) worker_.backlog().note_joined(cap);
+    }
+  });
+}
+
+void KernelBacklog::count_as_joined(const DepartureWatch::Payer& payer, std::int64_t sign) {
+  if (payer.joined.length != 0) worker_.backlog().add(payer.joined, {}, sign * payer.joined.length);
 }
 
 std::size_t KernelBacklog::drop_excess(PacketBatch& batch) {
@@ -35,7 +63,8 @@ std::size_t KernelBacklog::drop_excess(PacketBatch& batch) {
 
 void KernelBacklog::add_unconfirmed() {
   for (const auto& [datagram, payer] : writer_.unconfirmed()) {
-    payer->charge = worker_.postpone(header_of(datagram));
+    payer->header = header_of(datagram);
+    payer->charge = worker_.postpone(payer->header);
     payer->caps = worker_.enforced_caps(payer->charge);
     debt_.add(payer->caps, payer->charge.length);
     worker_.backlog().add(payer->charge, payer->caps, payer->charge.length);

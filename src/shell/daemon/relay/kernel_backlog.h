@@ -25,10 +25,15 @@ class KernelBacklog {
   void add_unconfirmed();
 
  private:
+  void follow_table(Instant now);
+  void count_as_joined(const DepartureWatch::Payer& payer, std::int64_t sign);
+
   DataWriter& writer_;
   Worker& worker_;
   BacklogDebt debt_;
   std::vector<Charge> charges_;
+  std::uint32_t table_version_ = 0;   // By which the waiting packets were last classified,
+  Instant classified_at_ = kLongAgo;  // and when.
 };
 
 }  // namespace tidegate
