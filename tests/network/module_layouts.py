@@ -171,6 +171,7 @@ def xfrm_device(_):
 
 
 def ipsec_policy_between(scene, card, host, near, far):
+    scene.sends_fragments = False  # Their bill is a known issue.
     make_room(card)
     member, peer = scene.member[1], scene.peer[1]
     ways = [f"src {member} dst {peer}", f"src {peer} dst {member}"]
@@ -181,7 +182,6 @@ def ipsec_policy_between(scene, card, host, near, far):
 
 
 def ipsec_to_peer(scene):
-    scene.sends_fragments = False  # Their bill is a known issue.
     ipsec_policy_between(scene, "wan0", "internet", UPLINK, OUTSIDE[0])
 
 
@@ -200,6 +200,19 @@ def gre_to_member(_):
     move_member_into("gre1")
 
 
+def l2tp_from_member(scene):
+    """The member is the outer address."""
+    make_room("lan0")
+    ends = GATEWAYS[0], MEMBERS[0]
+    for (host, _, end), (near, far) in zip(ENDS, (ends, ends[::-1])):
+        run_or_skip(f"ip l2tp add tunnel tunnel_id 1 peer_tunnel_id 1 encap udp local {near} remote {far} "
+                    "udp_sport 1702 udp_dport 1702", host)
+        run_or_skip("ip l2tp add session name l2 tunnel_id 1 session_id 1 peer_session_id 1", host)
+        on(host, "ip link set l2 up mtu 1500", f"ip address add 100.64.9.{end}/24 dev l2")
+    run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
+    scene.member, scene.members, scene.overheads = ("customer", "100.64.9.2"), [MEMBERS[0]], (0, 54)
+
+
 def fq_queues(scene):
     """It goes by a packet's delivery time."""
     for device in scene.wires:
@@ -214,7 +227,8 @@ def fq_on_ifbs(_):
         filter_all("br0", side, f"mirred egress redirect dev ifb-{side}")
 
 
-def srv6_to_peer(_):
+def srv6_to_peer(scene):
+    scene.sends_fragments = False  # Their bill is a known issue.
     make_room("wan0")
     run_or_skip(f"ip route add {OUTSIDE[0]} encap seg6 mode encap segs fc02::1 dev wan0")
     on_router(f"ip route add fc02::1 via {OUTSIDE[1]}")
@@ -234,3 +248,4 @@ def ipvlan_container_in_mode_l3s(scene):
 def ovs_in_the_kernel(scene):
     run_or_skip("genl ctrl get name ovs_datapath")
     open_vswitch(scene, "system")
+    scene.own_packets_billed = 0 if scene.uplinks else 2
