@@ -27,7 +27,8 @@ inline Layout made_up_layout(const std::vector<std::string>& lines) {
     words >> device.name >> device.kind;
     device.link_address = device.index = index_of(device.name);
     device.type = device.kind == "loopback" ? ARPHRD_LOOPBACK : ARPHRD_ETHER;
-    if (device.is({"card", "loopback"})) device.kind.clear();
+    device.has_no_parent = device.kind != "card";
+    if (device.is({"card", "l2tp", "loopback"})) device.kind.clear();
     for (std::string word, other; words >> word;) {
       sets[word].insert(device.index);
       device.leads_elsewhere |= word == "far";

@@ -25,6 +25,10 @@ TEST(Roles, OnlyDevicesThatKeepPacketsInTheNamespaceAreInner) {
       ElementsAre("a", "b", "vlan", "vxlan"));
 }
 
+TEST(Roles, ADeviceWithoutAKindIsACardOnlyIfABusHasIt) {
+  EXPECT_THAT(those_with(kOpaque, {"lo loopback", "eth0 card", "l2tpeth0 l2tp"}), ElementsAre("l2tpeth0"));
+}
+
 TEST(Roles, WatchesUnlistedGuestsAndTunnelsForMembersButNoCardOrDefaultWay) {
   EXPECT_THAT(those_with(kMayHideMember, {"br0 bridge", "eno1 card in br0", "tap0 tun in br0 attach",
                                           "tap1 tun in br0", "box veth far in br0", "wan veth far",

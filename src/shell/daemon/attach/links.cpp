@@ -31,6 +31,7 @@ Device read_device(const ifinfomsg& header, std::string_view attributes) {
                 .has_link = (header.ifi_flags & IFF_RUNNING) != 0,
                 .has_xdp = value_of<std::uint8_t>(
                                find_attribute(find_attribute(attributes, IFLA_XDP), IFLA_XDP_ATTACHED)) != 0,
+                .has_no_parent = find_attribute(attributes, IFLA_PARENT_DEV_NAME).empty(),
                 .leads_elsewhere = !find_attribute(attributes, IFLA_LINK_NETNSID).empty(),
                 .far_namespace = value_of<int>(find_attribute(attributes, IFLA_LINK_NETNSID))};
   int& near = device.is({"netkit", "veth"}) ? device.peer : device.lower;

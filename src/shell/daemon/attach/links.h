@@ -32,6 +32,7 @@ struct Device {
   bool is_up = false;
   bool has_link = false;
   bool has_xdp = false;
+  bool has_no_parent = false;      // No bus has it. Some virtual devices have no kind, such as L2TP's.
   bool calls_firewall = false;     // As a bridge, by its own setting.
   bool filters_vlans = false;      // As a bridge.
   bool leads_elsewhere = false;    // What it sends goes on in another namespace.
