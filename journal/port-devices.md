@@ -21,7 +21,7 @@ Release 0.5.0 attached to any Ethernet device, and found out layout by layout wh
 | Later, at a device that is no port | That gets the two programs which pass only the machine's own packets | They outlast the daemon, and also stop a container's macvlan, which no forwarding hook sees |
 | Later, where closing would stop a sound port | Each second is a gap | Cutting off a whole LAN is worse than a marked bill |
 
-The barrier holds a new port only where the machine routes or bridges. Open vSwitch and containers' macvlans and ipvlans pass it by, so traffic there before the programs is a gap.
+The barrier sees a tunnel, and not the new port below it. So a tunnel forwards nothing after a stop, or from a second after a crash. The barrier holds a new port only where the machine routes or bridges. Open vSwitch and containers' macvlans and ipvlans pass it by, so traffic there before the programs is a gap.
 
 Either way the text goes with the heartbeats, so `status --check` fails and prints it. Below level 3 it only points to the log. The server stays ready, as its peers most likely have the same flaw.
 

@@ -291,10 +291,20 @@ class Barrier(RouterTest):
             eventually(lambda: flow.times, 10)
 
     def test_a_tunnel_over_a_device_that_is_made_anew_forwards_nothing(self):
+        self.expect_a_tunnel_to_stay_closed_after(self.stop)
+
+    def test_nor_does_such_a_tunnel_from_a_second_after_a_crash(self):
+        def crash():
+            self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
+            time.sleep(1.1)
+        self.expect_a_tunnel_to_stay_closed_after(crash)
+
+    def expect_a_tunnel_to_stay_closed_after(self, end):
         self.lay(cap=None)
         inner = tunnel("customer", GATEWAYS[0], MEMBERS[0], "100.64.9")
         self.start("blocked")
-        self.stop()
+        end()
         run("ip link delete lan0", "router")
         lay_lan()
         run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")

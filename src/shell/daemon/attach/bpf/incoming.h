@@ -101,6 +101,12 @@ extern "C" {
   return stamp_unpaid(packet, words, static_cast<unsigned>(incoming_end()));
 }
 
+// While no daemon runs, a tunnel may lie on a new port that has no programs, and the barrier sees only the
+// tunnel.
+[[gnu::noinline]] int are_tunnels_closed() {
+  return has_daemon_gone() && !shared().bulletin.is_open(Clock::read().now);
+}
+
 // At a side device, for a packet that has a stamp or may need one.
 [[gnu::noinline]] int stamp_at_side(__sk_buff* packet) {
   CoreMemory* const core = this_core();
@@ -111,7 +117,8 @@ extern "C" {
     look_for_stray(packet, words_of(frame), static_cast<unsigned>(incoming_end()));
   if (has_trait(packet->ifindex, kInsideBridge) && !has_own_link_address(*packet, LinkEnd::kReceiver))
     look_for_other_router(packet, words_of(frame));
-  if (has_trait(packet->ifindex, kWraps) && !restore_short_stamp(*packet, frame))
+  if (has_trait(packet->ifindex, kWraps) &&
+      (!restore_short_stamp(*packet, frame) || are_tunnels_closed() != 0))
     return Stamp::of_lost_address().put_on(*packet) ? kGoOn : kDrop;
   if (ShortStamp::is_on(*packet)) return keep_unpaid(packet, words_of(frame), /*takes_inner=*/0);
   if (has_trait(packet->ifindex, kUnderPort)) return stamp_under_port(packet, words_of(frame));

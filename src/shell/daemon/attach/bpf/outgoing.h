@@ -197,6 +197,8 @@ extern "C" {
   if (is_port != 0) {
     dues.owes_port = !(has_paid && frame.is_wrapped && frame.is_billed_above);  // A tunnel may be a port too.
   } else {
+    if (dues.step == Step::kDepart && has_trait(packet->ifindex, kWraps) && are_tunnels_closed() != 0)
+      dues.step = Step::kDrop;
     dues.owes_port =
         !has_paid &&
         (is_under_port != 0 || (dues.step == Step::kCollect && has_trait(packet->ifindex, kBelowFirewall)));
