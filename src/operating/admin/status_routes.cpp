@@ -140,7 +140,9 @@ std::string far_servers_problem(const std::string& self) {
                      lease::kQuickRoundTrip / 1ms, self);
 }
 
-std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
+// Those that name no node but the one that answers.
+std::vector<std::string> region_problems(const Overview& overview, const Json& allocators,
+                                         const Json& servers) {
   std::vector<std::string> problems = overview.host_problems;
   const std::string self = to_string(overview.fleet.self);
   const auto is_self = [&self](const Json& allocator) { return allocator["id"] == self; };
@@ -174,6 +176,12 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   };
   if (has_state("cordoned") && !has_state("active"))
     problems.emplace_back("every server is cordoned, so routers have none to send traffic to");
+  return problems;
+}
+
+std::vector<std::string> problems_of(const Overview& overview, const Json& allocators, const Json& servers) {
+  std::vector<std::string> problems = region_problems(overview, allocators, servers);
+  const std::string self = to_string(overview.fleet.self);
   const auto name_any = [&problems](const Json& nodes, std::string_view what, const auto& is_wrong) {
     std::vector<std::string> names;
     for (const Json& node : nodes) {
@@ -194,7 +202,7 @@ std::vector<std::string> problems_of(const Overview& overview, const Json& alloc
   } else {
     name_any(allocators, "allocators that " + self + " does not hear", [&](const Json& node) {
       return std::ranges::any_of(overview.fleet.replicas, [&](const FleetReplica& replica) {
-        return node["id"] == to_string(replica.id) && !is_self(node) && !is_heard(replica.last_heard);
+        return node["id"] == to_string(replica.id) && node["id"] != self && !is_heard(replica.last_heard);
       });
     });
   }
