@@ -28,6 +28,8 @@ The options below were weighed by reading, except where a test is named.
 
 Real processes rolled from 0.5.0 to this release, back, and forwards to level 3, with one cap full for 9 s in every 23. After each of the 12 restarts all allocators had the same log. Of 13 episodes, 11 were told to the second. The other two were told as one, as a server's quick restart had left 3 s between them unknown.
 
+`scripts/bench-watch --groups 1200000 --busy 10000` ran once for each release, on two cores. A server's stall gave 2,944 episodes, all ended within 25 s, and writes beside them took 6.8 ms (88 at most). 0.5.0 gave 2,668, with 6.9 ms (179). With 30,000 busy groups those two cores were overloaded, and events fell behind their limit.
+
 ## Wrong guesses
 
 - I took it that a new leader may simply go on from the mark. But if a server dies with the old leader, the 30 s since the mark lack it, and a cap that stayed full got an end. The old leader would have logged a real end, so those seconds now end nothing.
@@ -36,5 +38,6 @@ Real processes rolled from 0.5.0 to this release, back, and forwards to level 3,
 
 ## Cost
 
+I expected less code, and it is about 80 lines more: the unknown spans and the look ahead took the place of the guessing.
 A server's death, or its stop, delays all events about caps once, by up to 30 s. What a server drops in a cut of over 30 s gets `traffic_unknown`, where it used to get late events in parts.
 After an outage, present events wait until the leader has caught up. Before level 3, each new leader waits again for a server that is down.
