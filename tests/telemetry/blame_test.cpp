@@ -1,6 +1,7 @@
 // `explain`, rates, events and the region's totals agree on whose loss a drop is.
 #include <gmock/gmock.h>
 
+#include "support/known_issue.h"
 #include "telemetry/fake_region.h"
 
 namespace tidegate::telemetry {
@@ -98,6 +99,14 @@ TEST_F(WhoseLoss, ASenderThatOvershootsAsItFillsItsCapLosesByItsOwnFault) {
 TEST_F(WhoseLoss, AnOvershootAtTheVeryEndOfASecondIsTheSendersFault) {
   const Line start = second_of(16, 2, DropCause::kBurst, 0xcf60'0000'0000'0000);
   EXPECT_EQ(providers_percent({.key = kAcme}, start, second_of(100, 7)), 0);
+}
+
+// As BBR may when it starts. The sums are those of any burst that a cap had room for.
+TEST_F(WhoseLoss, KnownIssueAnOvershootThatFallsBackBeforeItFillsASecondIsTheSendersFault) {
+  const Line start = second_of(20, 12, DropCause::kBurst, 0x4fa5'2100'0000'0000);
+  const std::uint64_t percent = providers_percent({.key = kAcme}, start, second_of(56, 0));
+  ASSERT_LE(percent, 12);
+  known_issue::fails("early-overshoot-is-a-burst", [&] { EXPECT_EQ(percent, 0); });
 }
 
 TEST_F(WhoseLoss, AFirstSecondThatGetsTheFloorIsNotTheProvidersFault) {
