@@ -104,6 +104,26 @@ TEST_F(Conditions, OnlyNotableDropsAreTheProviders) {
   EXPECT_THAT(logged(), ElementsAre("g2+0"));
 }
 
+TEST_F(Conditions, SlicesThatGiveAFullCapItsFloorRaiseNoEventOfTheProviders) {
+  const auto flood = [](Serial serial, std::uint64_t forwarded, Cause cause) {
+    return Record{{.key = key_of(serial, Direction::kIngress),
+                   .cap = Rate{8000},
+                   .offered = 2000,
+                   .forwarded = forwarded,
+                   .dropped = 2000 - forwarded,
+                   .dropped_below_cap = 1000 - forwarded,
+                   .cause_below_cap = cause,
+                   .full = true}};
+  };
+  pass(1, {flood(1, 960, Cause::kSliceLag), flood(2, 890, Cause::kSliceLag), flood(3, 960, Cause::kNoLease)});
+  const auto has_begun = [&](Serial serial) {
+    return log.is_open(condition_id(wire::Condition::PROVIDER_DROPS, key_of(serial, Direction::kIngress)));
+  };
+  EXPECT_FALSE(has_begun(1));
+  EXPECT_TRUE(has_begun(2));
+  EXPECT_TRUE(has_begun(3));
+}
+
 TEST_F(Conditions, APossibleBurstDelaysOnlyItsOwnCapsEvent) {
   pass(1, {{.cap = losing(1), .is_burst = true}, {full(2)}});
   pass(1, {{losing(1)}, {losing(3)}});

@@ -14,7 +14,10 @@ ConditionId unknown_id(NodeId server) {
   return condition_id(wire::Condition::SERVER_TRAFFIC_UNKNOWN, server.index);
 }
 
+// Slices never fill every second of a cap exactly, least of all a small one's.
 bool loses_below_cap(const CapRate& cap) {
+  const bool has_floor = 8.0 * cap.forwarded >= kFloor * cap.cap.bits_per_second;
+  if (cap.full && has_floor && cap.cause_below_cap == Cause::kSliceLag) return false;
   return static_cast<double>(cap.dropped_below_cap) > kNotableLoss * static_cast<double>(cap.offered);
 }
 

@@ -18,7 +18,6 @@ constexpr double kSteep = 1.5;
 // A part of the cap. Servers end their seconds a few milliseconds apart, and more when they are busy.
 constexpr double kSamplingError = 0.03;
 constexpr double kFull = 1 - kSamplingError;
-constexpr double kFloor = 0.9;  // The part of its cap that steady demand is promised.
 
 constexpr auto kNoLease = static_cast<std::size_t>(DropCause::kNoLease);
 constexpr auto kSliceLag = static_cast<std::size_t>(DropCause::kSliceLag);

@@ -15,6 +15,8 @@ namespace tidegate::telemetry {
 
 inline constexpr Second kSecondsAround = 2;  // On either side.
 
+inline constexpr double kFloor = 0.9;  // The part of its cap that steady demand is promised.
+
 [[nodiscard]] constexpr Span with_seconds_around(Span span) {
   return {span.from - kSecondsAround, span.until + kSecondsAround};
 }
