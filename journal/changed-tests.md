@@ -538,3 +538,37 @@ packets between members, which the destination's cap had held or dropped behind 
 such servers, it now takes the source to have paid at some moment between the sending and the arrival, and lets it be billed
 for the lost ones. That is **weaker** for those sources, whose floor it no longer proves. The same record then had a
 fullest second of 100.2% and no wrong bill. It ran on three cores, so its floors and holds were invalid.
+
+## From `5d349317` to `2071be0a`
+
+A model that wrote none of these changes read every changed or removed check. It ran the old form only where a row says so.
+
+### Looser
+
+| test | change | verdict |
+| --- | --- | --- |
+| `floor()` in `tests/network/host.py` | A missed floor is skipped on a starved machine | **Looser**, on purpose. It wraps only lower bounds, and the suite's own load does not count. But any starved second of the last 15 excuses a miss in any other, and stolen time on any one of the suite's cores does. The module's name also kept the second checker from starting, which is mended |
+| The `Conditions.*` on what a server dropped unheard | Removed. `CutServer.ThatStaysAwayLong*` asks for `traffic_unknown` in their place | **A weaker promise** after 30 s, and now [a known issue](bugs/maintenance-looks-unknown.md#a-long-cut). Up to 30 s it is stricter |
+| `NewLeader.StillDatesAnEnd*`, `expect_that_it_stays_full_on()` | They wait 45 and 60 s, not 30 | The first is **looser** in time, by the new wait for a dead server. The second looks for longer |
+| `NewLeader.KnownIssue*`, `Events.KnownIssueASurvivor*`, `PeerThatKnowsNoBetter.KnownIssue*`, `LoneOldReplica.KnownIssue*` | They ask for "uncertain", "unknown" or "not binding", and no longer for the right value | The old scenes still give the old results, but the product now says so. Sound, if that is the promise. `CallsAnEndUncertain*` does not bound how early its end may be, and no test plays two episodes round a dead server but the random ones |
+| `OrderlyStopTest.run_on_another_disk_beside_the_zone()` | A replica has 320 s to become current, not 5 | **Looser**: it is the price of the fix, which the changelog states |
+| `OrderlyStopTest.TheNextProcessSavesNothing*` | Two servers are cut off, not one | The old scene is now allowed, and `TheOneWitnessThatARevocationMissed*` checks what the wait protected |
+| Several `StandingPolicy.*`, `CrashAfterALargeChange.*` | The machine keeps its memory | **An easier scene** for those that ask for the policy, as none is followed after a reboot now. Harder for those that ask for none |
+| Two `StayingServerTest.*`, two `LostServersTest.*` | They adopt the usage first, and the former allow a gap of 1 s | **A weaker promise**, which the changelog states. The bills are still exact |
+| Three `Reserves.*ButNotForEver` and the like | After a server's loss the rest get 91%, not 98%, until it is removed | **Looser**, which the changelog states. It is still over the floor |
+| Three `LostRunTest.*` | They start at 100.5 s, not 100 | **A changed timing**. The old forms were run, and all three fail. The two whose output was read have one more second of an `unknown` gap, and the lost server's gap is whole |
+| `Observers.MissNothingOfAServerThatIsRestartedInOrder` | New | It **claims too much**: a real server [does give `traffic_unknown`](bugs/maintenance-looks-unknown.md) |
+| `alerts_test.yml` | The alert on drops reads the allocators' gauges | The same ratios. It is now silent while no allocator of this release runs |
+
+### As strict, or stricter
+
+| test | why |
+| --- | --- |
+| Those that compare an export | They expect `last_row`, or strip only that column |
+| `PausedServer.*`, `SocketDropsTest.*`, `AttributeTest.*`, `Blame.*` | The same sums and tolerances, with a full socket's bytes added back, and one new bound |
+| `OldSplit.*`, `TwoReplicas.ALogThatSplit*` | They ask for a stop that prints the write. A real split of 0.4.0 gave just that |
+| `MetricsTest.OnlyTheRegionsMetrics*` | Other figures, in the same scene. It checks the metrics of both kinds of node |
+| `SurvivorAndNewLeader.*`, `CutServer.*` | Exact episodes, with no sorting and no excuse |
+| `OrderlyStopTest.ItsDiskIsNotBelievedIfTheMachine*` | A plainer scene, in which only the memory can refuse the disk |
+| The other expected failures that became plain tests | The same checks, in `ApiClient`, `StandingPolicy`, `Reserves`, `ReservesAndNewCaps`, `CloneTest`, `UnknownOriginTest`, `ColdStartTest` and `test_queues.py`. The first stop of `ColdStartTest` is as it was, and its second is longer |
+| `.ci/run`, `scripts/test` | No stage is gone, and a failed one still fails the run. Exit code 77 now counts as a skip in every stage, not only in one |

@@ -6,6 +6,7 @@
 #include <deque>
 #include <random>
 
+#include "support/known_issue.h"
 #include "telemetry/events/cap_watch.h"
 #include "telemetry/fake_region.h"
 #include "telemetry/true_history.h"
@@ -570,6 +571,28 @@ TEST_F(Observers, LogNoUnwatchedTimeForAnOrdinaryElection) {
   leader = allocator_id(2);
   run(30s);
   EXPECT_THAT(logged(telemetry::kNodesUnknown), ElementsAre());
+}
+
+TEST_F(Observers, KnownIssueLogNoUnwatchedTimeAsTheyAreRestartedInTurn) {
+  run(50s);
+  kill(allocator_id(2));
+  start(allocator_id(2));
+  run(3s);
+  leader = allocator_id(2);
+  run(10s);
+  ASSERT_FALSE(log.is_open(telemetry::kNodesUnknown));
+  known_issue::fails("maintenance-looks-unknown",
+                     [&] { EXPECT_THAT(logged(telemetry::kNodesUnknown), ElementsAre()); });
+}
+
+TEST_F(Observers, KnownIssueDoNotWaitForAnIdleServerThatWasStoppedInOrder) {
+  run(10s);
+  region.stop(server_id(2));
+  region.offer(server_id(0), kFlood);
+  run(5s);
+  known_issue::fails("maintenance-looks-unknown", [&] { EXPECT_TRUE(log.is_open(kFull)); });
+  run(30s);
+  EXPECT_TRUE(log.is_open(kFull));
 }
 
 // Three caps fill and ease at random on all servers, while nodes fail. With even seeds, records are lost too.

@@ -1,0 +1,18 @@
+# maintenance-looks-unknown: planned work delays events, and marks right ones as doubtful
+
+A tester that wrote none of the code (a model) ran real regions of two to five servers, with one reader that kept its cursor. Each case errs towards "late" or "unknown". All are open.
+
+| what was done | what the reader got | cause |
+| --- | --- | --- |
+| An idle server was stopped in order, and a cap filled on another | `cap_full` after 27 s, and uncertain. 0.5.0 took 2.3 s | The watch runs up to 4 s behind, and a server does not stay to answer for those seconds. The watch then waits for it as for any other |
+| A server was stopped in order, and started 0.1 s later | `traffic_unknown` for 3 s, and uncertain events for 10 s more | A starting server records no drops. The simulated one does, so `Observers.MissNothingOfAServer*` passes |
+| The allocators were restarted in order, 3 s apart, and one always led | `nodes_unknown` for 31 s | A new process takes the time since the log's mark as unwatched, and forgets that only after following a leader for 5 s |
+| At level 2, the leader was killed a minute after a server | `cap_full` after 14 s. At level 3 it took 2.2 s | That log cannot say that the server was given up |
+| A server that had been drained and removed was started | `traffic_unknown` for 1 s | Not traced |
+
+**Tests.** `Observers.KnownIssue*`, for the first and the third.
+
+## A long cut
+
+A server was cut off for 45 s, and dropped 5 s of a group's traffic meanwhile. No event told of that, at either level. 0.5.0 looked back once such a server returned, which [split and doubled other events](../final-events.md).
+From level 3, `traffic_unknown` names the server and the span. Below it, only `server_down` and `server_up` hint at it.
