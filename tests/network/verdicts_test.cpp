@@ -108,6 +108,7 @@ class Verdicts : public ::testing::Test {
                                                                            : LaneTerms::kUncapped);
     }
     shared_.has_uplinks = false;
+    shared_.has_several_ports.set(false);
     shared_.gives_receipts.set(false);
     shared_.stray_device = 0;
     for (Published<Entrance>& entrance : shared_.entrances) entrance.set({});
@@ -215,6 +216,16 @@ TEST_F(Verdicts, AMembersAddressAtAnotherPortPaysOnlyOnceItsPacketsLeave) {
   EXPECT_THAT(send({forged, {program->side_out, kOtherMember, kOutside, 2}}),
               has({kPassed, kPassed}, {{egress(kSecond), kLength}}));
   EXPECT_THAT(send({forged}), has({kPassed}, {{egress(kSecond), kLength}})) << "it has moved there";
+}
+
+TEST_F(Verdicts, AMemberWithTwoLinksSoonPaysAtBothPorts) {
+  shared_.has_several_ports.set(true);
+  const auto upload = [](std::size_t port) { return Hop{program->port_in, kMember, kOutside, port}; };
+  for (const std::size_t port : {0, 1}) describe(port, kBridged);
+  for (const std::size_t port : {0, 1, 0})
+    std::ignore = send({upload(port), {program->side_out, kMember, kOutside, 2}});
+  for (const std::size_t port : {0, 1})
+    EXPECT_THAT(send({upload(port)}), has({kPassed}, {{egress(kFirst), kLength}}));
 }
 
 TEST_F(Verdicts, WhatGoesIntoATunnelLooksToTheLastReleaseLikeALostNote) {

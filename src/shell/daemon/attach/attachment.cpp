@@ -189,6 +189,7 @@ DeviceSet Attachment::find_ways_round(Faults& faults) {
 }
 
 absl::Status Attachment::publish_facts() {
+  program_.shared->has_several_ports.update(layout_.ports.size() > 1);
   const std::map<Place, DeviceFacts> facts = describe_devices(layout_);
   std::erase_if(published_, [&](const auto& known) {
     if (!facts.contains(known.first)) program_.forget(known.first);

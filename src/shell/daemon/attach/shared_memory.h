@@ -296,14 +296,13 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
-  Published<bool> has_closed_bills;   // At an orderly stop. Nothing that would be billed passes any more.
-  Published<bool> times_waits;        // See WaitGauge.
-  Published<bool> gives_receipts;     // Some queue is held up, or loses packets: see bpf/stamps.h.
-  Published<bool> traces_below;       // Some device below a port may lose packets: see bpf/departure.h.
-  Published<bool> has_wireguard;      // Ever.
-  Published<bool> is_retired;         // The programs have been replaced, but on devices that have moved away.
-  Published<bool> has_several_ports;  // Packets have come in at another than `first_port`.
-  Published<std::uint32_t> first_port;
+  Published<bool> has_closed_bills;  // At an orderly stop. Nothing that would be billed passes any more.
+  Published<bool> times_waits;       // See WaitGauge.
+  Published<bool> gives_receipts;    // Some queue is held up, or loses packets: see bpf/stamps.h.
+  Published<bool> traces_below;      // Some device below a port may lose packets: see bpf/departure.h.
+  Published<bool> has_wireguard;     // Ever.
+  Published<bool> is_retired;        // The programs have been replaced, but on devices that have moved away.
+  Published<bool> has_several_ports;
   Published<PrintNeed> print_need;
   bool has_uplinks;  // The ports face outside. Otherwise they face the members.
   std::uint32_t tap_threads;

@@ -26,11 +26,12 @@ struct alignas(8) InnerPrint {
 // Prints are dear, so none are kept while all packets out of the machine's tunnels have had their stamps.
 enum class PrintNeed : std::uint8_t { kNoTunnel, kUnknown, kNoneErased, kSomeMissing };
 
-// The port by which a source's packets come in. See bpf/entrances.h.
+// The ports by which a source's packets come in. See bpf/entrances.h.
 struct alignas(8) Entrance {
-  std::uint32_t source = 0;  // A hash of it.
+  std::uint16_t source = 0;  // More of the hash that has chosen its place.
   std::uint16_t port = 0;
-  std::uint16_t proved_at = 0;  // The tick in which a packet from there has left. 0 is none.
+  std::uint16_t other_port = 0;  // The one that was proved before, as for a member with two links.
+  std::uint16_t proved_at = 0;   // The tick in which a packet from `port` has left. 0 is none.
 
   bool operator==(const Entrance&) const = default;
 };

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "daemon/attach/bpf/own_packets.h"
-#include "daemon/attach/bpf/stamps.h"
+#include "daemon/attach/bpf/policing.h"
 
 // A stranger behind one port may forge the address of a member behind another. The machine's own checks drop
 // such packets only after the port, where they would have used up the member's cap. So a source pays at its
@@ -17,27 +16,25 @@ namespace tidegate::attach {
   return wrapped_at(shared().entrances, hash >> 48U);
 }
 
-[[nodiscard]] inline bool has_several_ports(const Packet& packet) {
-  if (shared().has_several_ports.get()) return true;
-  const std::uint32_t first = shared().first_port.get();
-  if (first == 0) shared().first_port.set(packet.ifindex);
-  if (first != 0 && first != packet.ifindex) shared().has_several_ports.set(true);
-  return false;
-}
-
 // At a members' port. An entrance that has lately been proved keeps its place before a new source's.
 extern "C" [[gnu::noinline]] int is_off_entrance(__sk_buff* packet, FrameWords* words) {
   if (words == nullptr) return 0;
   const PacketHeader& header = reinterpret_cast<Frame&>(*words).header;
   const std::uint64_t hash = hash_of(header.source);
   const Entrance known = entrance_of(hash).get();
-  const Entrance present{static_cast<std::uint32_t>(hash), port_number(packet->ifindex)};
+  const Entrance present{static_cast<std::uint16_t>(hash), port_number(packet->ifindex)};
   if (known.source != present.source) {
     if (known.proved_at == 0 || static_cast<std::uint16_t>(tick() + 1 - known.proved_at) > kTicksOfSeconds)
       entrance_of(hash).set(present);
     return 0;
   }
-  if (known.port == present.port || has_daemon_gone() || is_own(header.destination)) return 0;
+  if (known.port == present.port || known.other_port == present.port || has_daemon_gone() ||
+      is_own(header.destination))
+    return 0;
+  // A blocked member has nothing to lose, and its packets need not be routed first.
+  if (const GroupId slot = slot_of(header.source);
+      is_member(slot) && is_cap_blocked(cap_id(slot, Direction::kEgress)) != 0)
+    return 0;
   // What is for a guest would meet no outgoing hook.
   return has_trait(packet->ifindex, kBridged) ? !has_seen_guests(*packet) : has_no_guests(*packet);
 }
@@ -46,8 +43,11 @@ extern "C" [[gnu::noinline]] int is_off_entrance(__sk_buff* packet, FrameWords* 
 inline void prove_entrance(const Address& source, Stamp stamp) {
   if (!stamp.is(Stamp::kUnpaid) || stamp.port() == 0) return;
   const std::uint64_t hash = hash_of(source);
-  entrance_of(hash).update(
-      {static_cast<std::uint32_t>(hash), stamp.port(), static_cast<std::uint16_t>(tick() | 1U)});
+  const Entrance known = entrance_of(hash).get();
+  Entrance proved{static_cast<std::uint16_t>(hash), stamp.port(), 0, static_cast<std::uint16_t>(tick() | 1U)};
+  if (known.source == proved.source && known.proved_at != 0)
+    proved.other_port = known.port == proved.port ? known.other_port : known.port;
+  entrance_of(hash).update(proved);
 }
 
 }  // namespace tidegate::attach

@@ -184,7 +184,8 @@ int come_in_at_port(Packet& packet) {
         may_stay_here(&packet, words_of(frame)) != 0)
       return pass_unpaid(&packet, words_of(frame));
     if (is_neighbour_discovery(packet, frame) && is_free(packet, frame, end)) return kGoOn;
-    if (!shared().has_uplinks && has_several_ports(packet) && is_off_entrance(&packet, words_of(frame)) != 0)
+    if (!shared().has_uplinks && shared().has_several_ports.get() &&
+        is_off_entrance(&packet, words_of(frame)) != 0)
       return pass_off_entrance(&packet, words_of(frame));
     payment = police(packet, *core, frame, {end, /*is_incoming=*/true});
   }
