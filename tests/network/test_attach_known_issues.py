@@ -54,6 +54,19 @@ class KnownIssues(RouterTest):
         if refused := last["stats64"]["tx"]["errors"]:
             print(f"Known issue of nested tunnels shows: {refused} were refused, {len(flow.times)} passed")
 
+    def test_known_issue_does_not_bill_what_a_switch_floods_for_a_member_on_another_machine(self):
+        self.lay_uplink(cap=None)
+        on_router("ip address flush dev lan0", "ip address flush dev wan0", "ip link add br0 up type bridge",
+                  "ip link set lan0 master br0", "ip link set wan0 master br0")
+        run(f"ip route add {MEMBERS[0]} dev eth0", "internet")
+        run(f"ip neighbour add {MEMBERS[0]} lladdr 02:00:00:00:00:77 dev eth0", "internet")
+        self.start("10Gbps")
+        with Flow(MEMBERS[0], CAP / 10, inwards=True) as flow:
+            eventually(lambda: flow.sent > 200)
+        self.assertEqual(flow.times, [])
+        eventually(lambda: self.billed("ingress") > 0, 20)  # If not, it has gone.
+        self.assertLessEqual(self.billed("ingress"), LENGTH * flow.sent)
+
     def test_known_issue_forwards_while_its_server_restarts_after_a_crash(self):
         self.lay()
         with Flow(MEMBERS[0], 2 * CAP) as flow:
