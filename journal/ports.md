@@ -86,6 +86,7 @@ below a VXLAN port, and 111% for a flooded flow whose other copies went on. One 
 - **Taking a device without Ethernet headers at its word.** IPsec puts the outer one back, so all uploads passed an `xfrm` port.
 - **Replacing all outgoing programs first.** In a reload from `attach` to `uplinks`, a few packets met no port. Both hooks of
   the ports now come first.
+- **Ignoring an earlier daemon's stamp.** In a reload, masqueraded uploads then passed an uplink as nobody's. They are dropped.
 - **A guess that was wrong.** A macvlan's container seemed to get 217% of its cap, and I blamed frames for another link
   address. The cap held: packets that had waited lacked a time of arrival, so the receiver stamped them as it read them.
 

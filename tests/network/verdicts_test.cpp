@@ -338,6 +338,13 @@ TEST_F(Verdicts, ADownloadPaysIfNatTurnsItFromAnAddressOfNobodysToAMember) {
   EXPECT_EQ(plain.time, 0);
 }
 
+TEST_F(Verdicts, AMasqueradedUploadThatAnEarlierDaemonHasStampedIsDropped) {
+  shared_.has_uplinks = true;
+  const std::uint64_t stamp = send({{program->side_in, kBlockedMember, kOutside, 1}}).time;
+  constexpr std::uint64_t kBitOfSeal = std::uint64_t{1} << 44U;
+  EXPECT_THAT(send({{program->port_out, kRouter, kOutside}}, stamp ^ kBitOfSeal), has({kDropped}));
+}
+
 TEST_F(Verdicts, AQueueThatTakesTheStampOffAMasqueradedPacketLeavesAGap) {
   shared_.has_uplinks = true;
   describe(2, kInner);

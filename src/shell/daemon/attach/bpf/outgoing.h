@@ -57,9 +57,8 @@ Step take_unpaid(Packet& packet, Frame& frame) {
 Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
   Stamp::remove_from(packet);
   Address& source = frame.header.source;
-  if (!stamp.is_sealed() || stamp.has_address(source) || (slot_of(source) != kNoGroup && !is_own(source)))
-    return Step::kDepart;
-  return stamp.read_address(source) ? Step::kDepart : Step::kDrop;
+  if (stamp.has_address(source) || (slot_of(source) != kNoGroup && !is_own(source))) return Step::kDepart;
+  return stamp.is_sealed() && stamp.read_address(source) ? Step::kDepart : Step::kDrop;
 }
 
 // Past a queue that goes by delivery times, an uplink could not tell whose packet NAT or a tunnel has hidden.
