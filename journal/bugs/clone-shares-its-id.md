@@ -28,3 +28,4 @@ The first rule is now a case of this one, with a list of only the asker's own ru
 Comparing a book's sums with the log was ruled out by reading: a namesake with more traffic passes, and every restart of a region would fetch an interval for each server.
 
 **Limits.** A clone still bills what the server recorded within a minute of the images, or in an outage during which they were made. Those seconds belong to the history that both regions share. Images from before level 3 have no runs (`CloneTest.KnownIssue*`).
+Nor do short runs show anything. A tester imaged the stopped allocators of a region of a few seconds, ran it for 80 s more, and put the images back. Its servers handed in everything, with no adoption, as by the code they would in a clone.

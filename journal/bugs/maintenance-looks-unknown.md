@@ -5,7 +5,7 @@ A tester that wrote none of the code (a model) ran real regions of two to five s
 | what was done | what the reader got | cause |
 | --- | --- | --- |
 | An idle server was stopped in order, and a cap filled on another | `cap_full` after 27 s, and uncertain. 0.5.0 took 2.3 s | The watch runs up to 4 s behind, and a server does not stay to answer for those seconds. The watch then waits for it as for any other |
-| A server was stopped in order, and started 0.1 s later | `traffic_unknown` for 3 s, and uncertain events for 10 s more | A starting server records no drops. The simulated one does, so `Observers.MissNothingOfAServer*` passes |
+| A server was stopped in order, and started 0.1 s later | `traffic_unknown` for 3 s, and uncertain events for 10 s more, in about half of the tries | A starting server records no drops. The simulated one does, so `Observers.MissNothingOfAServer*` passes |
 | The allocators were restarted in order, 3 s apart, and one always led | `nodes_unknown` for 31 s | A new process takes the time since the log's mark as unwatched, and forgets that only after following a leader for 5 s |
 | At level 2, the leader was killed a minute after a server | `cap_full` after 14 s. At level 3 it took 2.2 s | That log cannot say that the server was given up |
 | A server that had been drained and removed was started | `traffic_unknown` for 1 s | Not traced |
