@@ -7,7 +7,7 @@ std::uint64_t traits_of_kind(const Device& device) {
   if (is_plain_tunnel(device)) return kWraps | (device.leads_elsewhere ? 0 : kInner);
   if (device.kind == "ifb") return kReturns | kInner;
   if (device.peer != 0) return kInner;
-  if (device.kind.empty() && device.has_no_parent && has_ethernet_headers(device)) return kOpaque;
+  if (device.kind.empty() && device.has_no_parent && has_ethernet_headers(device)) return kOpaque | kInner;
   if (device.leads_elsewhere || device.is({"", "dsa", "dummy", "netkit", "tun", "veth"})) return 0;
   if (device.is({"bond", "bridge", "ipvlan", "ipvtap", "macvlan", "macvtap", "team", "vlan", "vrf"}))
     return kInner;
