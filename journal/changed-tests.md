@@ -536,7 +536,8 @@ its address could use up a member's cap. That was mended.
 **In the emulator.** The table's 42 rows that this kernel lacks ran on Debian's 6.12, at a cap of 2 Mbps and a floor of 80%,
 on several commits as the source was mended. 39 passed whole. MACsec as a port and `xfrm` behind an uplink missed only the
 floor, with 76% on a busy host. The row of L2TP showed uploads passing a block, and so did that of an `xfrm` port at first;
-both were then mended. Three plain rows ran on Debian's 6.1, where one missed only the floor, with 78%. On two emulated
+both were then mended. L2TP's bill then had 164 bytes too many, the length of two ARP packets in that tunnel. That and one
+packet through Open vSwitch are known issues, which their rows allow for. Three plain rows ran on Debian's 6.1, where one missed only the floor, with 78%. On two emulated
 processors many floors fell to 24 to 77%, and on one the server took 80 s to start, so give it four.
 
 **The second checker** called a run on attached servers broken, with a source at 102.6% and its bill too high. Both were

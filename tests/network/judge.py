@@ -180,7 +180,7 @@ class Judge(RouterTest):
 
         def allowed():
             up, down = arrived()
-            return [[up, down + own * LENGTH] for own in range(self.scene.own_packets_billed + 1)]
+            return [[up, down + own] for own in self.scene.own_bytes_billed]
 
         def billed(group="acme"):
             return [self.billed(direction, group) for direction in ("egress", "ingress")]

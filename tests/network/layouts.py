@@ -44,7 +44,7 @@ class Scene:
     wires: list = dataclasses.field(default_factory=lambda: ["lan0", "wan0"])  # Their queues will stall.
     router_reaches_member: bool = True
     sends_fragments: bool = True
-    own_packets_billed: int = 0  # For a known issue: how many of the machine's may be among the downloads.
+    own_bytes_billed: range = range(1)  # For a known issue: the machine's that may be among the downloads.
     floods: bool = False  # The member's own copy of a frame can then be lost in a queue, while others leave.
     has_gap: bool = False  # The bill may have one, though it is exact.
     is_whole: bool = True  # Every device that the settings name is there.

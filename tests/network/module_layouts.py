@@ -7,6 +7,7 @@ import subprocess
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE
+from flows import LENGTH
 from layouts import UPLINK, container_on_the_uplink, make_room, move_member, open_vswitch
 from network import made_on, run
 from wiring import bridge_over, filter_all, on, on_router, run_or_skip
@@ -211,6 +212,7 @@ def l2tp_from_member(scene):
         on(host, "ip link set l2 up mtu 1500", f"ip address add 100.64.9.{end}/24 dev l2")
     run(f"ip route add {OUTSIDE[0]} via 100.64.9.1", "customer")
     scene.member, scene.members, scene.overheads = ("customer", "100.64.9.2"), [MEMBERS[0]], (0, 54)
+    scene.own_bytes_billed = range(0, 6 * 82, 82)  # Its ARP, in the tunnel.
 
 
 def fq_queues(scene):
@@ -248,4 +250,5 @@ def ipvlan_container_in_mode_l3s(scene):
 def ovs_in_the_kernel(scene):
     run_or_skip("genl ctrl get name ovs_datapath")
     open_vswitch(scene, "system")
-    scene.own_packets_billed = 0 if scene.uplinks else 2
+    if not scene.uplinks:
+        scene.own_bytes_billed = range(0, 3 * LENGTH, LENGTH)
