@@ -50,18 +50,25 @@ std::optional<std::string> SharedFile::read() const {
   return bytes ? bytes : read_own(spare_for(name_));
 }
 
-// The old file goes first, which needs no room.
+// Making or removing a file locks the folder, which all processes of the machine share. One that loses its
+// core with that lock stops the others, so only the first write does it. The old file then goes first, which
+// needs no room.
 void SharedFile::write(std::string_view bytes) const {
-  remove();
-  Fd file = create(name_);
-  if (!file && errno == EEXIST) file = create(spare_for(name_));
-  if (file && write_all(file.get(), bytes)) return;
+  if (struct stat facts{}; !file_ || fstat(file_.get(), &facts) != 0 || facts.st_nlink == 0) {
+    remove();
+    file_ = create(name_);
+    if (!file_ && errno == EEXIST) file_ = create(spare_for(name_));
+  }
+  if (file_ && lseek(file_.get(), 0, SEEK_SET) == 0 && write_all(file_.get(), bytes) &&
+      ftruncate(file_.get(), std::ssize(bytes)) == 0)
+    return;
   if (!std::exchange(has_warned_, true))
     spdlog::warn("{}", message_of(errno_status("cannot keep /dev/shm" + name_)));
   remove();
 }
 
 bool SharedFile::remove() const {
+  file_ = {};
   const bool had_spare = shm_unlink(spare_for(name_).c_str()) == 0;
   return shm_unlink(name_.c_str()) == 0 || had_spare;
 }

@@ -4,6 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "net/fd.h"
+
 namespace tidegate::store {
 
 // Bytes in POSIX shared memory, which outlive the process but not the machine's boot. No call waits for a
@@ -15,7 +17,8 @@ class SharedFile {
 
   [[nodiscard]] std::optional<std::string> read() const;
 
-  // Trouble is logged once, and leaves no file.
+  // Trouble is logged once, and leaves no file. A process that dies in this call may leave a mix of the old
+  // bytes and the new.
   void write(std::string_view bytes) const;
 
   // Returns whether this call removed it.
@@ -23,6 +26,7 @@ class SharedFile {
 
  private:
   std::string name_;
+  mutable Fd file_;  // Of the last write.
   mutable bool has_warned_ = false;
 };
 
