@@ -22,5 +22,27 @@ TEST_F(IdleStage, IsDiscardedByWhicheverReplicaLeadsTwoMinutesLater) {
   EXPECT_EQ(config.stage_progress().stage, 0);
 }
 
+using StagedImport = SmallRegion;
+
+TEST_F(StagedImport, IsWrittenToTheServersDisksOnlyOnceItIsInForce) {
+  found();
+  run(1s);
+  const std::string record = s(0).records["policy"];
+  const std::uint64_t version = s(0).server->status(now).applied_version;
+  wire::Command stamp;
+  stamp.set_rules(kPresentRules);
+  Import import(many_rows(1, 1, 0x64400000), ImportMode::kReplace, stamp);
+  while (!import.done()) {
+    EXPECT_EQ(s(0).records["policy"], record);
+    a(0).allocator->submit(now, import.next_command(),
+                           [&](Instant, const auto& result) { import.on_result(*result); });
+    run(1s);
+    const FleetServer seen = a(0).allocator->status(now).servers.at(0);
+    EXPECT_EQ(seen.recorded_version, s(0).server->status(now).applied_version);
+  }
+  EXPECT_GT(s(0).server->status(now).applied_version, version + 1);
+  EXPECT_NE(s(0).records["policy"], record);
+}
+
 }  // namespace
 }  // namespace tidegate::test

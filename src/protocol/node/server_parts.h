@@ -158,7 +158,7 @@ class ServerNode::Parts {
     }
     if (applied_version == 0 && feed.was_load_slow()) lease.doubt_table(now);
     version_before = std::exchange(applied_version, feed.version());
-    lease.set_version(now, applied_version);
+    lease.set_version(now, applied_version, feed.staging_versions());
     release_raises(now);
     take_up_inheritance(now);
   }

@@ -25,6 +25,11 @@ constexpr std::size_t kWeightWorthARest = kLightWeight / 16;
 
 constexpr std::uint32_t kBatchesGrowth = 8;
 
+[[nodiscard]] bool only_stages(const wire::Delta& delta) {
+  return (delta.has_staged() || delta.has_next_stage()) && !delta.has_region() && !delta.has_live() &&
+         delta.stage_end() != wire::Delta::COMMIT;
+}
+
 }  // namespace
 
 FeedClient::FeedClient(NodeId self, const std::vector<NodeId>& seeds, std::uint64_t random, Outbox& outbox,
@@ -105,6 +110,7 @@ Instant FeedClient::next_deadline() const {
 bool FeedClient::start_over() {
   if (resume_from_ || tables_.changing()) return false;
   log_.reset(0);
+  staging_versions_ = 0;
   lender_.forget_kept();
   leap_to_ = 0;
   sources_.forget_all();
@@ -178,6 +184,7 @@ void FeedClient::apply_some(Instant now) {
     batch_weight_ += delta.live().weight();
     tables_.open_slots(delta, update_);
     put_in_force_(now);
+    staging_versions_ = only_stages(delta) ? staging_versions_ + 1 : 0;
     tables_.apply(std::move(delta), update_);
     log_.append(std::move(incoming->pieces));
     lender_.keep_changes();

@@ -81,6 +81,9 @@ class FeedClient {
   [[nodiscard]] ConfigVersion version() const { return log_.newest(); }
   [[nodiscard]] bool loaded() const { return version() > 0; }
 
+  // How many of the last versions have only staged parts of an import, and so changed nothing in force.
+  [[nodiscard]] std::uint64_t staging_versions() const { return staging_versions_; }
+
   // Whether its last snapshot was a replica's, and took so long that much may have changed meanwhile. That
   // is forgotten once the server is current.
   [[nodiscard]] bool was_load_slow() const { return patience_.was_load_slow(); }
@@ -162,6 +165,7 @@ class FeedClient {
   std::function<void(Instant)> put_in_force_;
   ServerTables tables_;
   DeltaLog log_;
+  std::uint64_t staging_versions_ = 0;
   TableLender lender_;
   wire::RestartNotes withheld_by_lender_;
   ConfigUpdate update_;

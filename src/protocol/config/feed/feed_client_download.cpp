@@ -162,6 +162,7 @@ void FeedClient::resume(Instant now, NodeId source) {
   put_in_force_(now);
   tables_.replace_with(std::move(download_->tables), update_);
   log_.reset(download_->version);
+  staging_versions_ = 0;
   advanced(now, source);
 }
 

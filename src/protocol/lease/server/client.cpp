@@ -36,8 +36,9 @@ void LeaseClient::forget_pledges() {
   seeker_.roster_changed();
 }
 
-void LeaseClient::set_version(Instant now, std::uint64_t version) {
+void LeaseClient::set_version(Instant now, std::uint64_t version, std::uint64_t staging) {
   context_.version = version;
+  last_change_ = version - staging;
   renewer_.version_changed();
   collector_.version_changed(now);
   seeker_.version_changed();
@@ -77,12 +78,13 @@ Override LeaseClient::override(Instant now) const {
 
 void LeaseClient::keep_record(Instant now) {
   if (context_.version != 0) {
-    if (now < std::max(terms().lease_until, current_until())) record_.note_current(context_.version);
+    if (now < std::max(terms().lease_until, current_until())) record_.note_current(last_change_);
     if (now < seeker_.proved_until()) record_.note_proof();
-    if (owns_disk_) record_.keep(now, context_.version);
+    if (owns_disk_) record_.keep(now, last_change_);
   }
   context_.least_version = record_.least_version();
-  context_.unrecorded = context_.version - std::min(context_.version, record_.synced_version());
+  const std::uint64_t synced = record_.synced_version();
+  context_.unrecorded = synced < std::min(last_change_, context_.version) ? context_.version - synced : 0;
   context_.trusts_table = record_.speaks_for(context_.version);
 }
 

@@ -33,7 +33,8 @@ class LeaseClient {
 
   // The configuration that the server enforces. Set a version's region before the version.
   void set_region(const Region& region);
-  void set_version(Instant now, std::uint64_t version);
+  // The last `staging` versions have changed nothing in force, so a table that lacks them is as good.
+  void set_version(Instant now, std::uint64_t version, std::uint64_t staging = 0);
 
   // Its first table may hold a change that was undone long ago. So it neither pledges nor takes its first
   // even share until it has caught up with the replicas that it hears.
@@ -155,6 +156,7 @@ class LeaseClient {
   lease::AttestationSeeker attestations_;
   lease::PledgeGate pledge_gate_;
   lease::VersionRecord record_;
+  std::uint64_t last_change_ = 0;  // The version that the record is to hold.
   lease::TableScout scout_;
   lease::Outsiders outsiders_;
   lease::StandingPolicy policy_;
