@@ -96,7 +96,9 @@ std::vector<std::pair<NodeId, Endpoint>> Routes::take_strays(Instant now) {
   std::vector<std::pair<NodeId, Endpoint>> found;
   for (auto& [node, known] : nodes_) {
     if (!known.listed) continue;
-    const unsigned times = stray(now, node) ? known.times_astray + 1 : 0;
+    // Most nodes of a large region are silent peers, which need no look-up.
+    const bool strays = now < known.heard_at + kSilence && stray(now, node);
+    const unsigned times = strays ? known.times_astray + 1 : 0;
     known.times_astray = times;
     if (std::has_single_bit(times) || times % kMostStraysSkipped == 1)
       found.emplace_back(node, *known.listed);
