@@ -20,7 +20,7 @@ std::string after_marking(std::string pattern, const Evidence& evidence) {
     const std::uint32_t sent = 1'000'000 + 1000 * i;
     packets.push_back({sent, pattern[i] == '.' ? sent : PacketRecord::kNotReceived, 0, 0, 1250});
   }
-  mark_overflows(small_scenario(4s), evidence, packets);
+  mark_overflows(evidence, packets);
   for (std::size_t i = 0; i < pattern.size(); ++i) {
     if (packets[i].received_us == PacketRecord::kLostByHarness) pattern[i] = 'L';
   }
@@ -28,18 +28,11 @@ std::string after_marking(std::string pattern, const Evidence& evidence) {
 }
 
 TEST(HarnessLoss, IsTheLongestRunsOfMissingPacketsAtThatServerAndTime) {
-  EXPECT_EQ(after_marking(".x.xxxx.xx.x", {.overflows = {{0, false, 1s, 1100ms, 5, true}}}), ".x.LLLL.Lx.x");
+  EXPECT_EQ(after_marking(".x.xxxx.xx.x", {.overflows = {{0, true, 1s, 1100ms, 5}}}), ".x.LLLL.Lx.x");
   EXPECT_EQ(after_marking(".xx.", {.overflows = {{Overflow::kAnyServer, true, 1s, 1100ms, 9}}}), ".LL.");
   EXPECT_EQ(after_marking(".xx.",
-                          {.overflows = {{1, false, 1s, 1100ms, 5, true}, {0, false, 3s, 3100ms, 5, true}}}),
+                          {.overflows = {{1, true, 1s, 1100ms, 5}, {0, true, 3s, 3100ms, 5}}}),
             ".xx.");
-}
-
-TEST(HarnessLoss, LeavesOutASocketThatFilledDuringAPause) {
-  Evidence evidence{.overflows = {{0, false, 1s, 1100ms, 2, true}}};
-  evidence.history.faults = {{500ms, 500ms, {scenario::FaultAction::kPause, {server_id(0)}}},
-                             {1050ms, 1050ms, {scenario::FaultAction::kResume, {server_id(0)}}}};
-  EXPECT_EQ(after_marking(".xx.", evidence), ".xx.");
 }
 
 // Every node gives the same report.
@@ -53,22 +46,15 @@ struct PlantedSite : Site {
   NodeReport node;
 };
 
-TEST(HarnessLoss, TakesAServersFullSocketOnlyIfItHadJustWaitedForACore) {
-  const auto fates = [](Duration waited, Duration seen_at) {
-    const scenario::Scenario made = small_scenario(4s);
-    PlantedSite site;
-    Observer observer(made, site, 0s);
-    for (Duration at = Observer::kPeriod; at <= 1100ms; at += Observer::kPeriod) {
-      if (at == seen_at) site.node.cpu_wait += waited;
-      if (at == 1100ms) site.node.gauges.counters.packets_overflowed = 2;
-      observer.look(at);
-    }
-    return after_marking(".xx.", {.overflows = observer.overflows()});
-  };
-  EXPECT_EQ(fates(5ms, 1100ms), ".xx.");
-  EXPECT_EQ(fates(50ms, 1100ms), ".LL.");
-  EXPECT_EQ(fates(50ms, 900ms), ".LL.");
-  EXPECT_EQ(fates(500ms, 600ms), ".xx.");
+TEST(HarnessLoss, LeavesOutAServersFullSocketThoughItWaitedForACore) {
+  const scenario::Scenario made = small_scenario(4s);
+  PlantedSite site;
+  Observer observer(made, site, 1s);
+  site.node.cpu_wait = 90ms;
+  site.node.gauges.counters.packets_overflowed = 2;
+  observer.look(1100ms);
+  ASSERT_FALSE(observer.overflows().empty());
+  EXPECT_EQ(after_marking(".xx.", {.overflows = observer.overflows()}), ".xx.");
 }
 
 TEST(Archive, GivesPacketsBackAndNoticesDamage) {

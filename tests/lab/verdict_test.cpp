@@ -48,16 +48,6 @@ TEST(Verdict, LostPacketsExcuseAMissedFloorButNoPassedCap) {
   }
 }
 
-TEST(Verdict, SaysWhatOverflowedTheServersOwnSockets) {
-  audit::Report report = report_of_passing(10);
-  report.totals.lost_by_harness = report.totals.sent / 10;
-  const Evidence evidence{.overflows = {{.at_sink = true, .packets = 5}, {.packets = 700, .starved = true}},
-                          .costs = Costs{.allocator_cpu_seconds = 160}};
-  const std::string conclusion = reach_verdict(evidence, report).conclusion;
-  EXPECT_THAT(conclusion, HasSubstr("700 packets overflowed the sockets of servers"));
-  EXPECT_THAT(conclusion, HasSubstr("the allocators 160 s"));
-}
-
 TEST(Verdict, WrongTimesProveNoPassedCap) {
   Evidence evidence;
   evidence.distrust("the wall clock was stepped");

@@ -19,7 +19,6 @@ struct Overflow {
   Duration from{};
   Duration until{};
   std::uint64_t packets = 0;
-  bool starved = false;  // The server had been kept waiting for a core.
 };
 
 // What the region spent during the traffic, by its own counters and the kernel's. No promise rests on it.

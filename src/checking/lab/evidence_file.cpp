@@ -107,7 +107,7 @@ void from_json(const nlohmann::json& json, History& history) {
 
 namespace lab {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Overflow, server, at_sink, from, until, packets, starved)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Overflow, server, at_sink, from, until, packets)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Costs, control_bytes_per_second, control_messages_per_second,
                                    entries_per_second, most_entries_in_a_second, token_requests_per_second,
                                    server_cpu_seconds, allocator_cpu_seconds, busiest_allocator_cores,

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "audit/fleet.h"
+#include "audit/spans.h"
 
 namespace tidegate::lab {
 namespace {
@@ -38,14 +38,11 @@ struct Spell {
 
 }  // namespace
 
-void mark_overflows(const scenario::Scenario& scenario, const Evidence& evidence,
-                    std::span<PacketRecord> packets) {
-  const audit::Fleet fleet = audit::replay_fleet(scenario, evidence.history);
+void mark_overflows(const Evidence& evidence, std::span<PacketRecord> packets) {
   std::map<std::int32_t, std::vector<Spell>> by_server;
   for (const Overflow& overflow : evidence.overflows) {
     const Span sent{overflow.from - Overflow::kCounterLag, overflow.until};
-    if (!overflow.at_sink && !(overflow.starved && fleet.servers[overflow.server].running.covers(sent)))
-      continue;
+    if (!overflow.at_sink) continue;
     std::vector<Spell>& spells = by_server[overflow.server];
     if (spells.empty() || spells.back().sent.until < sent.from) spells.push_back({sent});
     spells.back().sent.until = sent.until;

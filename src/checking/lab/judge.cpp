@@ -19,11 +19,11 @@ namespace {
 
 constexpr unsigned kMostAuditThreads = 8;  // Each keeps the memory that it has once used.
 
-// Those that the host is not to blame for. They count as the servers' drops.
+// They count as the servers' drops.
 std::uint64_t server_overflows(const Evidence& evidence) {
   std::uint64_t packets = 0;
   for (const Overflow& overflow : evidence.overflows)
-    packets += overflow.at_sink || overflow.starved ? 0 : overflow.packets;
+    packets += overflow.at_sink ? 0 : overflow.packets;
   return packets;
 }
 
@@ -36,7 +36,7 @@ std::string harness_text(const Evidence& evidence, const audit::Report& report) 
       "Stalls        the host kept a sender or a server waiting for up to {:.1f} ms, which holds may add\n",
       scenario::to_millis(evidence.history.longest_stall));
   if (const std::uint64_t packets = server_overflows(evidence); packets > 0)
-    text += fmt::format("Full sockets  servers that were not short of CPU lost {} packets unread\n", packets);
+    text += fmt::format("Full sockets  servers lost {} packets unread\n", packets);
   if (evidence.history.path_jitter > 0s) {
     text += fmt::format("Path jitter   {:.2f} ms, by which the windows of the upper bounds are shortened\n",
                         scenario::to_millis(evidence.history.path_jitter));

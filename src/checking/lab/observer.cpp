@@ -5,9 +5,6 @@
 namespace tidegate::lab {
 namespace {
 
-// A server that waits for a core for this share of the time is not to blame for its full socket.
-constexpr double kStarvedShare = 0.1;
-
 std::uint64_t total(const std::vector<NodeReport>& nodes, std::uint64_t NodeCounters::* counter) {
   std::uint64_t sum = 0;
   for (const NodeReport& node : nodes) sum += node.gauges.counters.*counter;
@@ -44,10 +41,6 @@ Duration Observer::core_wait(std::size_t server, const Look& now) const {
   return now.nodes[server].cpu_wait - recent_.front().nodes[server].cpu_wait;
 }
 
-bool Observer::was_starved(std::size_t server, const Look& now) const {
-  return to_seconds(core_wait(server, now)) >= kStarvedShare * to_seconds(now.at - recent_.front().at);
-}
-
 void Observer::look(Duration now) {
   Look next = take_look(now);
   const Look& last = recent_.back();
@@ -58,7 +51,7 @@ void Observer::look(Duration now) {
     longest_core_wait_ = std::max(longest_core_wait_, core_wait(s, next));
     if (after > before)
       overflows_.push_back(
-          {static_cast<std::int32_t>(s), false, last.at, now, after - before, was_starved(s, next)});
+          {static_cast<std::int32_t>(s), false, last.at, now, after - before});
   }
   entries_.push_back(std::max(entries_.back(), entries(next.nodes)));
   recent_.push_back(std::move(next));

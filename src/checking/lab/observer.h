@@ -33,7 +33,6 @@ class Observer {
   [[nodiscard]] Look take_look(Duration now) const;
   [[nodiscard]] Duration core_wait(std::size_t server,
                                    const Look& now) const;  // Since the oldest recent look.
-  [[nodiscard]] bool was_starved(std::size_t server, const Look& now) const;
 
   const scenario::Scenario& scenario_;
   const Site& site_;

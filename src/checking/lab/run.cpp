@@ -138,7 +138,7 @@ absl::StatusOr<Outcome> run(const RunOptions& options) {
   PacketLog log(capacity);
   TIDEGATE_ASSIGN(Evidence evidence, play_on_site(scenario, options, log));
   const std::span<audit::PacketRecord> packets = log.finish();
-  mark_overflows(scenario, evidence, packets);
+  mark_overflows(evidence, packets);
   TIDEGATE_TRY(write_evidence(evidence, options.out / "records"));
   auto saved =
       std::async(std::launch::async, [&] { return write_packets(packets, options.out / "records"); });

@@ -113,7 +113,7 @@ class Tap {
                             std::span<audit::PacketRecord> packets) {
     const auto unused = std::ranges::remove(packets, 0, &audit::PacketRecord::bytes);
     packets = packets.first(packets.size() - unused.size());
-    mark_overflows(scenario_, evidence, packets);
+    mark_overflows(evidence, packets);
     fit.correct(packets);
     std::ostringstream packed;
     TIDEGATE_TRY(write_packets(packets, packed));

@@ -13,27 +13,14 @@ using audit::Promise;
 constexpr double kMostHarnessLoss = 0.001;
 constexpr std::size_t kReasonsShown = 3;
 
-// The region's own nodes may have kept those servers from their cores.
-std::string starved_servers_text(const Evidence& evidence) {
-  std::uint64_t packets = 0;
-  for (const Overflow& overflow : evidence.overflows) packets += overflow.starved ? overflow.packets : 0;
-  if (packets == 0 || !evidence.costs) return {};
-  return fmt::format(
-      " ({} packets overflowed the sockets of servers that waited for a core, while the servers took {:.0f} "
-      "s "
-      "of CPU, the allocators {:.0f} s and the lab {:.0f} s)",
-      packets, evidence.costs->server_cpu_seconds, evidence.costs->allocator_cpu_seconds,
-      evidence.costs->lab_cpu_seconds);
-}
-
 std::vector<std::string> reasons_invalid(const Evidence& evidence, const audit::Report& report) {
   const audit::Totals& totals = report.totals;
   std::vector<std::string> reasons = evidence.complaints;
   if (harness_loss(totals) > kMostHarnessLoss) {
     reasons.push_back(
         fmt::format("the harness lost or failed to send {:.2f}% of the packets, and the limit is {}%: the "
-                    "machine is too small or too busy for this load{}",
-                    100 * harness_loss(totals), 100 * kMostHarnessLoss, starved_servers_text(evidence)));
+                    "machine is too small or too busy for this load",
+                    100 * harness_loss(totals), 100 * kMostHarnessLoss));
   }
   if (std::ranges::all_of(report.coverage, [](const auto& one) { return one.scored_seconds == 0; }))
     reasons.emplace_back("no promise was scored, so the run proves nothing");
