@@ -73,5 +73,15 @@ TEST_F(ReadPacerTest, ARestGathersOnlyAFewPackets) {
   EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
 }
 
+TEST_F(ReadPacerTest, AServerWithManyPacketsRestsOnlyWhileItsMachineIsFull) {
+  play(1s, 500us, 1, 8ms);
+  EXPECT_NEAR(to_seconds(pacer_.rest_until(now_) - now_), 0.016, 0.001);
+  play(1s, 20us, 1, 8ms);
+  EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
+  play(1s, 500us, 1, 8ms);
+  play(200ms, 500us, 1, 100us);
+  EXPECT_EQ(pacer_.rest_until(now_), kLongAgo);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -32,6 +32,12 @@ constexpr int kMostStretch = 3;
 // A rest that is mostly followed by nothing to do adds a wake-up.
 constexpr int kMostRestsPerPacket = 3;
 
+// A machine is full if the mean wait for a core is longer than this. A rest then takes so many times the
+// excess, but gathers only so many packets: beside more, a wake-up costs little. See journal/no-cliff.md.
+constexpr Duration kFullMachinesWait = 1ms;
+constexpr int kRestPerExcessWait = 4;
+constexpr double kMostPacketsPerRestWhenFull = 32;
+
 }  // namespace
 
 void ReadPacer::note_read(Instant now, std::size_t packets) {
@@ -53,16 +59,28 @@ void ReadPacer::note_read(Instant now, std::size_t packets) {
 // One long stall says little about the next wake-up.
 void ReadPacer::note_oversleep(Duration by) {
   oversleep_ += (std::min(by, kLongestGap) - oversleep_) / kSamplesAveraged;
+  long_oversleep_ += (std::min(by, kLongestRestWhenFull) - long_oversleep_) / kSamplesAveraged;
 }
 
 Instant ReadPacer::rest_until(Instant woke, Duration frame_gap) const {
+  const Duration when_full = std::min({kRestPerExcessWait * (long_oversleep_ - kFullMachinesWait),
+                                       kLongestRestWhenFull, time_for(kMostPacketsPerRestWhenFull)});
+  const Duration rest = std::max(when_full, sparse_rest(woke, frame_gap));
+  return rest > 2 * kUsualGap ? woke + rest : kLongAgo;
+}
+
+Duration ReadPacer::time_for(double packets) const {
+  return from_seconds(to_seconds(spacing_) * packets / packets_per_read_);
+}
+
+Duration ReadPacer::sparse_rest(Instant woke, Duration frame_gap) const {
   const auto stretch = std::clamp<Duration::rep>(frame_gap / kLongestRest, 1, kMostStretch);
-  const Duration few_packets = from_seconds(to_seconds(spacing_) * kMostPacketsPerRest / packets_per_read_);
+  const Duration few_packets = time_for(kMostPacketsPerRest);
   const Duration rest =
       std::min({kRestPerWait * (oversleep_ - kHarmlessOversleep), stretch * kLongestRest,
                 few_packets + (stretch - 1) * std::max<Duration>(0s, few_packets - kLongestGap)});
   const Duration sparse = kMostRestsPerPacket * rest;
-  return rest > 2 * kUsualGap && spacing_ < sparse && woke < last_packet_ + sparse ? woke + rest : kLongAgo;
+  return spacing_ < sparse && woke < last_packet_ + sparse ? rest : 0s;
 }
 
 // Pacing begins once it would save wake-ups, and ends once most of its reads find nothing. Reads count rather

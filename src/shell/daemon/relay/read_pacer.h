@@ -13,12 +13,14 @@ namespace tidegate {
 //
 // Where threads wait for a core, packets are delayed anyway, and every wake-up adds to the wait. The reads
 // are then spaced further apart. A thread with few packets then also *rests*: for some milliseconds after it
-// has woken, it wakes for no packet, message or timer.
+// has woken, it wakes for no packet, message or timer. On a machine that is *full*, so does a thread with
+// many packets: Linux gives every waking thread the same time, and the busiest would get too little.
 class ReadPacer {
  public:
   static constexpr Duration kUsualGap = 500us;
   static constexpr Duration kLongestGap = 3ms;
   static constexpr Duration kLongestRest = 10ms;  // But for regions of hundreds of servers.
+  static constexpr Duration kLongestRestWhenFull = 20ms;
 
   void note_read(Instant now, std::size_t packets);
 
@@ -33,10 +35,13 @@ class ReadPacer {
 
  private:
   [[nodiscard]] bool paced() const { return gap_ > 0s; }
+  [[nodiscard]] Duration time_for(double packets) const;
+  [[nodiscard]] Duration sparse_rest(Instant woke, Duration frame_gap) const;
   void review(Duration span);
 
   Duration gap_{};
-  Duration oversleep_{};  // A moving average.
+  Duration oversleep_{};       // A moving average,
+  Duration long_oversleep_{};  // and one in which long waits count for more.
   Instant last_read_;
 
   // Of the reads that found a packet: the last, and moving averages of their spacing and of what they found.
