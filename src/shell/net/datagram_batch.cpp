@@ -27,6 +27,13 @@ std::optional<Value> find_control(msghdr message, int level, int type) {
   return std::nullopt;
 }
 
+std::array<std::uint32_t, SK_MEMINFO_VARS> memory_figures(const Fd& socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> figures{};
+  socklen_t size = sizeof figures;
+  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size);
+  return figures;
+}
+
 }  // namespace
 
 DatagramBatch::DatagramBatch(std::size_t capacity, std::size_t longest, Headers headers)
@@ -90,13 +97,21 @@ void report_traffic_class(const Fd& socket) {
   set_option(socket, SOL_IPV6, IPV6_RECVTCLASS, 1);
 }
 
+ReceiveBuffer receive_buffer_of(const Fd& socket) {
+  const auto figures = memory_figures(socket);
+  return {figures[SK_MEMINFO_RMEM_ALLOC], figures[SK_MEMINFO_RCVBUF]};
+}
+
+// The kernel doubles what it is given.
+void resize_receive_buffer(const Fd& socket, std::size_t capacity) {
+  const int half = static_cast<int>(capacity / 2);
+  if (!set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, half)) set_option(socket, SOL_SOCKET, SO_RCVBUF, half);
+}
+
 std::uint32_t datagrams_overflowed(const Fd& socket) {
   // The counter that SO_RXQ_OVFL reports, but without a control message on every packet, and up to date even
   // when nothing has arrived since the drops.
-  std::array<std::uint32_t, SK_MEMINFO_VARS> figures{};
-  socklen_t size = sizeof figures;
-  getsockopt(socket.get(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size);
-  return figures[SK_MEMINFO_DROPS];
+  return memory_figures(socket)[SK_MEMINFO_DROPS];
 }
 
 }  // namespace tidegate

@@ -67,6 +67,14 @@ void report_traffic_class(const Fd& socket);
 // Likewise its time of arrival.
 void report_arrival_time(const Fd& socket);
 
+// In bytes as the kernel counts them, which include its own records of the datagrams.
+struct ReceiveBuffer {
+  std::size_t used = 0;
+  std::size_t capacity = 0;
+};
+[[nodiscard]] ReceiveBuffer receive_buffer_of(const Fd& socket);
+void resize_receive_buffer(const Fd& socket, std::size_t capacity);
+
 // How many datagrams the kernel has dropped at `socket`, for lack of room or a wrong checksum. Wraps at 2^32.
 [[nodiscard]] std::uint32_t datagrams_overflowed(const Fd& socket);
 

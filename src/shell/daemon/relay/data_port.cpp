@@ -56,6 +56,7 @@ Instant DataPort::read() {
 void DataPort::admit(Instant now) {
   reader_.hand_in(counters_);
   pass_discovery(now);
+  if (reader_.backlog().is_behind()) shed(now);
   PacketBatch& batch = reader_.packets();
   choose_hops(batch);
   drop_undeliverable(now);
@@ -67,6 +68,25 @@ void DataPort::admit(Instant now) {
     if (decisions_[i].verdict == Verdict::kHold)
       hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
   }
+}
+
+// A cap whose packets go here looks less full to its owner, so it is shed until it no longer is.
+void DataPort::shed(Instant now) {
+  PacketBatch& batch = reader_.packets();
+  groups_.resize(batch.headers.size());
+  worker_.classify(batch.headers, groups_);
+  std::size_t kept = 0;
+  for (std::size_t i = 0; i < groups_.size(); ++i) {
+    if (reader_.backlog().sheds(batch.headers[i].unread_ms * 1ms) &&
+        std::ranges::any_of(worker_.enforced_caps(groups_[i]), &BacklogDebt::Cap::is_busy)) {
+      worker_.count_lost(now, batch.headers[i], PacketOutcomes::kUnsent);
+    } else {
+      batch.datagrams[kept] = batch.datagrams[i];
+      batch.headers[kept++] = batch.headers[i];
+    }
+  }
+  counters_.cancelled.add(groups_.size() - kept);
+  batch.resize(kept);
 }
 
 void DataPort::choose_hops(PacketBatch& batch) {

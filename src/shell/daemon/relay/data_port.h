@@ -47,6 +47,7 @@ class DataPort {
 
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
+  void shed(Instant now);
   void choose_hops(PacketBatch& batch);
   void limit_discovery(Instant now);
   void pass_discovery(Instant now);

@@ -40,6 +40,7 @@ std::uint16_t unread_ms(Duration age, Duration since_empty) {
 DataReader::DataReader(const DataSocket& socket)
     : socket_(socket),
       empty_at_(local_now()),
+      capacity_(receive_buffer_of(socket.inlet).capacity),
       segments_(std::make_unique_for_overwrite<std::byte[]>(kSegmentBytes)) {}
 
 std::size_t DataReader::read(std::size_t longest_datagram) {
@@ -60,7 +61,19 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
            bytes_ < kEnoughBytes);
 
   tally_.received += count;
+  follow_backlog();
   return count;
+}
+
+void DataReader::follow_backlog() {
+  const std::size_t limit = backlog_.limit();
+  if (!was_full_) {
+    backlog_.note_empty();
+  } else if (!packets_.headers.empty()) {
+    backlog_.note_read(local_now(), packets_.headers.back().unread_ms * 1ms,
+                       receive_buffer_of(socket_.inlet).used, capacity_);
+  }
+  if (backlog_.limit() != limit) resize_receive_buffer(socket_.inlet, std::min(backlog_.limit(), capacity_));
 }
 
 std::size_t DataReader::take_chunk(DatagramBatch& chunk, std::size_t longest_datagram) {

@@ -9,6 +9,7 @@
 #include "daemon/packet_counters.h"
 #include "daemon/relay/data_socket.h"
 #include "daemon/relay/packet_batch.h"
+#include "daemon/relay/socket_backlog.h"
 #include "net/datagram_batch.h"
 #include "node/neighbour_gate.h"
 #include "packet/offload_memory.h"
@@ -23,6 +24,7 @@ class DataReader {
   // Returns how many datagrams were waiting. Unfinished TCP packets are cut to fit `longest_datagram`.
   std::size_t read(std::size_t longest_datagram);
   [[nodiscard]] bool was_full() const { return was_full_; }
+  [[nodiscard]] const SocketBacklog& backlog() const { return backlog_; }
 
   // No datagram was waiting at that time.
   void note_empty(Instant time) { empty_at_ = time; }
@@ -48,6 +50,7 @@ class DataReader {
   };
 
   std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
+  void follow_backlog();
   [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class);
   void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);
   void take_discovery(const Datagram& datagram, const PacketHeader& header, const Endpoint& sender);
@@ -56,6 +59,8 @@ class DataReader {
   std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
   bool was_full_ = false;
   Instant empty_at_;
+  std::size_t capacity_;  // Of the socket, unless the backlog limits it.
+  SocketBacklog backlog_;
   bool has_warned_ = false;
   std::size_t bytes_ = 0;                   // Of this read.
   std::bitset<NextHop::kOutlets> outlets_;  // Likewise.
