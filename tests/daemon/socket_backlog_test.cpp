@@ -29,7 +29,8 @@ class SocketBacklogTest : public testing::Test {
     for (const Instant end = now_ + span; now_ < end; now_ += 1ms) {
       offer(packets_each_ms);
       Duration age{};
-      for (int i = 0; i < 10 && !queue_.empty(); ++i, ++read_, queue_.pop_front()) age = now_ - queue_.front();
+      for (int i = 0; i < 10 && !queue_.empty(); ++i, ++read_, queue_.pop_front())
+        age = now_ - queue_.front();
       queue_.empty() ? backlog_.note_empty()
                      : backlog_.note_read(now_, age, queue_.size() * kPacketBytes, kCapacity);
       oldest_ = std::max(oldest_, age);
@@ -78,29 +79,37 @@ TEST(SocketBacklog, ShedsYoungPacketsIfTheSocketIsAboutToOverflow) {
   EXPECT_TRUE(backlog.sheds(3ms));
 }
 
-TEST(SocketBacklog, ShrinksARealSocketAndGivesItBackItsRoom) {
-  const auto sockets =
-      open_data_sockets({.data = "127.0.0.1:0", .next_hop = "127.0.0.1:9"}, PortUse::kExclusive).value();
-  const Fd& inlet = sockets[0].inlet;
-  const std::size_t capacity = receive_buffer_of(inlet).capacity;
-  DataReader reader(sockets[0]);
-
-  std::array<std::uint8_t, 70> packet{};
-  packet[0] = packet[20] = 0x08;  // VXLAN, and IPv4 inside.
-  packet[22] = 0x45;
-  packet[25] = packet.size() - 22;
-  const Endpoint to = Endpoint::of_socket(inlet.get());
-  const Fd sender = open_socket(AF_INET, SOCK_DGRAM);
-  std::this_thread::sleep_for(20ms);  // The kernel begins to date datagrams a moment after it is asked to.
-  for (int i = 0; i < 200; ++i) sendto(sender.get(), packet.data(), packet.size(), 0, to.data(), to.size());
-
-  for (int i = 0; i < 2; ++i) {
-    reader.read(1500);
-    std::this_thread::sleep_for(SocketBacklog::kLongestAge + 5ms);
+// A real socket with a backlog from many senders, which has lain there for 20 ms.
+class LateReader : public testing::Test {
+ protected:
+  LateReader() {
+    std::array<std::uint8_t, 70> packet{};
+    packet[0] = packet[20] = 0x08;  // VXLAN, and IPv4 inside.
+    packet[22] = 0x45;
+    packet[25] = packet.size() - 22;
+    const Endpoint to = Endpoint::of_socket(inlet_.get());
+    std::this_thread::sleep_for(100ms);  // The kernel begins to date datagrams a moment after it is asked to.
+    for (int i = 0; i < 200; ++i)
+      sendto(open_socket(AF_INET, SOCK_DGRAM).get(), packet.data(), packet.size(), 0, to.data(), to.size());
+    std::this_thread::sleep_for(20ms);
   }
-  EXPECT_LT(receive_buffer_of(inlet).capacity, capacity / 2);
-  while (reader.was_full()) reader.read(1500);
-  EXPECT_EQ(receive_buffer_of(inlet).capacity, capacity);
+
+  const std::vector<DataSocket> sockets_ =
+      open_data_sockets({.data = "127.0.0.1:0", .next_hop = "127.0.0.1:9"}, PortUse::kExclusive).value();
+  const Fd& inlet_ = sockets_[0].inlet;
+  DataReader reader_{sockets_[0]};
+};
+
+TEST_F(LateReader, ReadsOneChunkAtATime) { EXPECT_EQ(reader_.read(1500), 64); }
+
+TEST_F(LateReader, ShrinksItsSocketAndGivesItBackItsRoom) {
+  const std::size_t capacity = receive_buffer_of(inlet_).capacity;
+  reader_.read(1500);
+  std::this_thread::sleep_for(SocketBacklog::kLongestAge);
+  reader_.read(1500);
+  EXPECT_LT(receive_buffer_of(inlet_).capacity, capacity / 2);
+  while (reader_.was_full()) reader_.read(1500);
+  EXPECT_EQ(receive_buffer_of(inlet_).capacity, capacity);
 }
 
 }  // namespace

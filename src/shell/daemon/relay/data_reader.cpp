@@ -17,7 +17,8 @@ namespace {
 constexpr std::size_t kChunkSize = 64;
 
 // Each outlet takes a system call and a trip through the stack of its own. So a backlog is read on until
-// there is a chunk for each outlet, or this much.
+// there is a chunk for each outlet, or this much. But a thread that is late reads one chunk at a time, or its
+// asks, tokens and heartbeats would wait for the whole batch.
 constexpr std::size_t kEnoughPackets = 512;
 constexpr std::size_t kEnoughBytes = std::size_t{2} << 20;
 
@@ -58,21 +59,21 @@ std::size_t DataReader::read(std::size_t longest_datagram) {
       chunks_.emplace_back(kChunkSize, kLongestDatagram, DatagramBatch::Headers::kKept);
     count += take_chunk(chunks_[chunk], longest_datagram);
   } while (was_full_ && count < std::min(kChunkSize * outlets_.count(), kEnoughPackets) &&
-           bytes_ < kEnoughBytes);
+           bytes_ < kEnoughBytes && newest_age() <= tuning::kTimerSlack);
 
   tally_.received += count;
   follow_backlog();
   return count;
 }
 
+Duration DataReader::newest_age() const {
+  return packets_.headers.empty() ? 0ms : packets_.headers.back().unread_ms * 1ms;
+}
+
 void DataReader::follow_backlog() {
   const std::size_t limit = backlog_.limit();
-  if (!was_full_) {
-    backlog_.note_empty();
-  } else if (!packets_.headers.empty()) {
-    backlog_.note_read(local_now(), packets_.headers.back().unread_ms * 1ms,
-                       receive_buffer_of(socket_.inlet).used, capacity_);
-  }
+  was_full_ ? backlog_.note_read(local_now(), newest_age(), receive_buffer_of(socket_.inlet).used, capacity_)
+            : backlog_.note_empty();
   if (backlog_.limit() != limit) resize_receive_buffer(socket_.inlet, std::min(backlog_.limit(), capacity_));
 }
 

@@ -50,6 +50,7 @@ class DataReader {
   };
 
   std::size_t take_chunk(DatagramBatch& chunk, std::size_t longest_datagram);
+  [[nodiscard]] Duration newest_age() const;  // Of this read's packets.
   void follow_backlog();
   [[nodiscard]] Onward onward_of(const Endpoint& sender, std::uint8_t traffic_class);
   void take_ip(const Datagram& datagram, PacketHeader header, std::size_t longest_datagram);

@@ -16,7 +16,7 @@ class SocketBacklog {
   // The backlog of a mere stall is gone sooner than this.
   static constexpr Duration kPatience = 100ms;
 
-  // Full caps lose the packets that have waited for longer than the first. From the second, the buffer shrinks.
+  // Full caps lose the packets that have waited beyond the first. Beyond the second, the buffer shrinks.
   static constexpr Duration kShedAge = 60ms;
   static constexpr Duration kLongestAge = 120ms;
 
