@@ -23,7 +23,8 @@ def fleet(folder, judge, cores, load, seed, seconds):
     subprocess.run([judge, "lab", "generate", folder, f"--seed={seed}", f"--seconds={seconds}",
                     f"--servers={16 * cores}", f"--groups={groups}", f"--members={5 * groups}",
                     f"--rate={round(70 * cores * load)}Mbps"], check=True, stdout=subprocess.DEVNULL)
-    changes = [(500 * seconds + 5 * i, "set_cap", f"g{groups - 1 - i:05}", "ingress=400Mbps") for i in range(100)]
+    changes = [(500 * seconds + 5 * i, "set_cap", f"g{groups - 1 - i:05}", "ingress=400Mbps")
+               for i in range(100)]
     write_table(folder / "events.csv", "at_ms action target value", changes)
 
 
@@ -54,7 +55,8 @@ class Customers:
 
     def add_short_flows(self, first_group, each_second):
         for _ in range(round(each_second * self.end_ms / 1000)):
-            group, start = self.random.randrange(first_group, len(self.caps)), self.random.randrange(self.end_ms)
+            group = self.random.randrange(first_group, len(self.caps))
+            start = self.random.randrange(self.end_ms)
             self.send(group, self.random.uniform(0.05, 0.4) * self.caps[group], "imix", "poisson", 1, start,
                       start + self.random.randint(50, 500))
 

@@ -109,6 +109,8 @@ def run(options):
         full = options.load or guard.find_full_load(workload)
         for part in PARTS:
             print(f"{workload} at {part:.0%} of --load {full:.2f}", flush=True)
-            worse += [f"{workload} at {part:.0%}: {figure}" for figure in guard.compare(workload, part * full)]
-    print(f"\nSeed {options.seed} on {CORES} cores:", "WORSE in " + "; ".join(worse) if worse else "no regression")
+            figures = guard.compare(workload, part * full)
+            worse += [f"{workload} at {part:.0%}: {figure}" for figure in figures]
+    verdict = "WORSE in " + "; ".join(worse) if worse else "no regression"
+    print(f"\nSeed {options.seed} on {CORES} cores: {verdict}")
     return 1 if worse or guard.broken else 0

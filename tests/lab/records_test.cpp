@@ -30,8 +30,7 @@ std::string after_marking(std::string pattern, const Evidence& evidence) {
 TEST(HarnessLoss, IsTheLongestRunsOfMissingPacketsAtThatServerAndTime) {
   EXPECT_EQ(after_marking(".x.xxxx.xx.x", {.overflows = {{0, true, 1s, 1100ms, 5}}}), ".x.LLLL.Lx.x");
   EXPECT_EQ(after_marking(".xx.", {.overflows = {{Overflow::kAnyServer, true, 1s, 1100ms, 9}}}), ".LL.");
-  EXPECT_EQ(after_marking(".xx.",
-                          {.overflows = {{1, true, 1s, 1100ms, 5}, {0, true, 3s, 3100ms, 5}}}),
+  EXPECT_EQ(after_marking(".xx.", {.overflows = {{1, true, 1s, 1100ms, 5}, {0, true, 3s, 3100ms, 5}}}),
             ".xx.");
 }
 

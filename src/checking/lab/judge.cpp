@@ -22,8 +22,7 @@ constexpr unsigned kMostAuditThreads = 8;  // Each keeps the memory that it has 
 // They count as the servers' drops.
 std::uint64_t server_overflows(const Evidence& evidence) {
   std::uint64_t packets = 0;
-  for (const Overflow& overflow : evidence.overflows)
-    packets += overflow.at_sink ? 0 : overflow.packets;
+  for (const Overflow& overflow : evidence.overflows) packets += overflow.at_sink ? 0 : overflow.packets;
   return packets;
 }
 

@@ -50,8 +50,7 @@ void Observer::look(Duration now) {
     after = std::max(before, after);
     longest_core_wait_ = std::max(longest_core_wait_, core_wait(s, next));
     if (after > before)
-      overflows_.push_back(
-          {static_cast<std::int32_t>(s), false, last.at, now, after - before});
+      overflows_.push_back({static_cast<std::int32_t>(s), false, last.at, now, after - before});
   }
   entries_.push_back(std::max(entries_.back(), entries(next.nodes)));
   recent_.push_back(std::move(next));

@@ -54,7 +54,8 @@ std::optional<std::string> SharedFile::read() const {
 // core with that lock stops the others, so only the first write does it. The old file then goes first, which
 // needs no room.
 void SharedFile::write(std::string_view bytes) const {
-  if (struct stat facts{}; !file_ || fstat(file_.get(), &facts) != 0 || facts.st_nlink == 0) {
+  if (struct stat facts{};
+      !file_ || fstat(file_.get(), &facts) != 0 || facts.st_nlink == 0 || facts.st_uid != geteuid()) {
     remove();
     file_ = create(name_);
     if (!file_ && errno == EEXIST) file_ = create(spare_for(name_));
