@@ -32,7 +32,7 @@ TEST_F(StagedImport, IsWrittenToTheServersDisksOnlyOnceItIsInForce) {
   wire::Command stamp;
   stamp.set_rules(kPresentRules);
   Import import(many_rows(1, 1, 0x64400000), ImportMode::kReplace, stamp);
-  while (!import.done()) {
+  while (a(0).allocator->config().find("g0") == nullptr) {
     EXPECT_EQ(s(0).records["policy"], record);
     a(0).allocator->submit(now, import.next_command(),
                            [&](Instant, const auto& result) { import.on_result(*result); });
