@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "net/clock.h"
 #include "session/session_story.h"
@@ -96,6 +97,7 @@ TEST_F(RealSliceThreads, ShareACapWhileShardsMoveAndOwnersChange) {
 
 // Only a process with privileges could raise them.
 TEST_F(RealSliceThreads, AllButOneKeepTheirPriority) {
+  threads->follow_roster(96);
   ASSERT_TRUE(moves_the_cap_to(0));
   int changed = 0;
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
@@ -103,6 +105,20 @@ TEST_F(RealSliceThreads, AllButOneKeepTheirPriority) {
       ++changed;
   }
   EXPECT_LE(changed, 1);
+}
+
+TEST_F(RealSliceThreads, GoAheadOfALargeFleet) {
+  bool may_raise = false;
+  std::jthread([&] { may_raise = setpriority(PRIO_PROCESS, 0, -5) == 0; }).join();
+  if (!may_raise) GTEST_SKIP() << "it takes privileges";
+  threads->follow_roster(700);
+  const auto is_raised = [](const std::filesystem::directory_entry& task) {
+    return getpriority(PRIO_PROCESS, std::stoi(task.path().filename())) <= -5;
+  };
+  EXPECT_TRUE(run_until([&] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"), is_raised) >=
+           kThreads;
+  }));
 }
 
 TEST_F(RealSliceThreads, FollowTheTrunksKeysAndAddresses) {

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "node/small_region.h"
 
 namespace tidegate::test {
@@ -32,16 +34,21 @@ TEST_F(StagedImport, IsWrittenToTheServersDisksOnlyOnceItIsInForce) {
   wire::Command stamp;
   stamp.set_rules(kPresentRules);
   Import import(many_rows(1, 1, 0x64400000), ImportMode::kReplace, stamp);
-  while (a(0).allocator->config().find("g0") == nullptr) {
-    EXPECT_EQ(s(0).records["policy"], record);
+  const auto step = [&] {
     a(0).allocator->submit(now, import.next_command(),
                            [&](Instant, const auto& result) { import.on_result(*result); });
     run(1s);
     const FleetServer seen = a(0).allocator->status(now).servers.at(0);
     EXPECT_EQ(seen.recorded_version, s(0).server->status(now).applied_version);
-  }
-  EXPECT_GT(s(0).server->status(now).applied_version, version + 1);
-  EXPECT_NE(s(0).records["policy"], record);
+  };
+  step();  // It begins,
+  step();  // and stages its rows.
+  EXPECT_EQ(s(0).server->status(now).applied_version, version + 2);
+  EXPECT_EQ(s(0).records["policy"], record);
+
+  while (!import.done()) step();
+  EXPECT_THAT(s(0).records["policy"],
+              testing::StartsWith(fmt::format("0 {} ", s(0).server->status(now).applied_version)));
 }
 
 }  // namespace

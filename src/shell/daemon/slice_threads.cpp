@@ -20,6 +20,11 @@ namespace {
 // all eight went ahead of servers on the same machine, they would keep those late.
 constexpr int kReceiversNiceness = -10;
 
+// But hundreds of servers on the same machine wake together, and their frame gap bounds what they send. See
+// journal/bugs/slice-threads-wait-behind-a-large-fleet.md.
+constexpr std::size_t kLargeFleet = 256;
+constexpr int kNicenessInLargeFleet = -5;
+
 }  // namespace
 
 class SliceThreads::Thread {
@@ -44,6 +49,11 @@ class SliceThreads::Thread {
 
   void wake() {
     loop_.post([] {});
+  }
+
+  void raise_to(int niceness) {
+    loop_.post(
+        [niceness] { setpriority(PRIO_PROCESS, 0, std::min(niceness, getpriority(PRIO_PROCESS, 0))); });
   }
 
   [[nodiscard]] Outbox& outbox() const { return *transport_; }
@@ -117,6 +127,11 @@ TransportCounters SliceThreads::counters() const {
   TransportCounters sum;
   for (const auto& thread : threads_) sum += thread->counters();
   return sum;
+}
+
+void SliceThreads::follow_roster(std::size_t servers) {
+  if (servers < kLargeFleet || std::exchange(are_raised_, true)) return;
+  for (const auto& thread : threads_) thread->raise_to(kNicenessInLargeFleet);
 }
 
 SliceThreadId SliceThreads::thread_count() const { return static_cast<SliceThreadId>(threads_.size()); }
