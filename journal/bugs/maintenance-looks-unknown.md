@@ -1,16 +1,18 @@
 # maintenance-looks-unknown: planned work delays events, and marks right ones as doubtful
 
-A tester that wrote none of the code (a model) ran real regions of two to five servers, with one reader that kept its cursor. Each case errs towards "late" or "unknown". All are open.
+A tester that wrote none of the code (a model) ran real regions of two to five servers, with one reader that kept its cursor. Each case errs towards "late" or "unknown". The second and the fourth are open.
 
 | what was done | what the reader got | cause |
 | --- | --- | --- |
 | An idle server was stopped in order, and a cap filled on another | `cap_full` after 27 s, and uncertain. 0.5.0 took 2.3 s | The watch runs up to 4 s behind, and a server does not stay to answer for those seconds. The watch then waits for it as for any other |
-| A server was stopped in order, and started 0.1 s later | `traffic_unknown` for 3 s, and uncertain events for 10 s more, in about half of the tries | A starting server records no drops. The simulated one does, so `Observers.MissNothingOfAServer*` passes |
+| A server was stopped in order, and started 0.1 s later | `traffic_unknown` for 3 s, and uncertain events for 10 s more, in about half of the tries | A starting server records no drops. The simulated one does |
 | The allocators were restarted in order, 3 s apart, and one always led | `nodes_unknown` for 31 s | A new process takes the time since the log's mark as unwatched, and forgets that only after following a leader for 5 s |
 | At level 2, the leader was killed a minute after a server | `cap_full` after 14 s. At level 3 it took 2.2 s | That log cannot say that the server was given up |
-| A server that had been drained and removed was started | `traffic_unknown` for 1 s | Not traced |
+| A server that had been drained and removed was started | `traffic_unknown` for 1 s | Its new statement stretched its time in the book past its removal |
 
-**Tests.** `Observers.KnownIssue*`, for the first and the third.
+**Fixes.** A server whose stop is in the book is given up at once. So its last seconds are unknown even if it is soon back, where a wait would have fetched them. A follower forgets an unwatched time after one or two seconds. No second after a server's removal is owed.
+
+**Tests.** `Observers.DoNotWaitForAnIdleServer*`, `.LogNoUnwatchedTimeAs*` and `.MissNothingOfARemoved*`. `Observers.KnownIssue*` shows the unknown seconds of a restart.
 
 ## A long cut
 

@@ -97,11 +97,11 @@ void NodeWatch::watch(const Look& seen, Duty duty, telemetry::Hub& hub) {
   }
 }
 
-// A follower keeps the gap for a while, in case the leader leaves before it has told of it.
+// A follower keeps the gap for a second or two, in case the leader leaves before it has told of it.
 void NodeWatch::note_gap(Second present, Duty duty) {
   if (present > led_until_ + kLongestUntoldGap) gap_ = {gap_ ? gap_->from : led_until_, present};
   led_until_ = present;
-  if (gap_ && !duty.watches && present > gap_->until + kLongestUntoldGap) gap_.reset();
+  if (gap_ && !duty.watches && present > gap_->until + 1) gap_.reset();
 }
 
 void NodeWatch::hold_news(const Look& seen, Second present) {

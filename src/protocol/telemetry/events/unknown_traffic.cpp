@@ -20,11 +20,13 @@ void find_unknown_traffic(Rates& rates, const std::vector<NodeId>& roster, Usage
     const ServerAccount account =
         accounts.contains(server.index) ? accounts.at(server.index) : ServerAccount{};
     if (may_have_run(server.index, account)) rates.unknown.push_back(server);
+    if (account.stopped) rates.passed.insert(server);    // It may stay off for long.
     if (account.until == 0) rates.passed.erase(server);  // Its first statement will say when it began.
   }
   for (const auto& [server, account] : accounts) {
-    if (second < account.served_until() && !std::ranges::binary_search(roster, server_id(server)) &&
-        may_have_run(server, account))
+    const bool was_listed = account.removed == 0 || second <= account.removed;
+    if (was_listed && second < account.served_until() &&
+        !std::ranges::binary_search(roster, server_id(server)) && may_have_run(server, account))
       rates.unknown.push_back(server_id(server));
   }
 }
