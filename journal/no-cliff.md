@@ -5,7 +5,7 @@
 When servers and allocators share a machine that runs short of CPU, a region does not slow down: it collapses. 0.5.0
 did so sooner than 0.4.0, and nobody saw it, as no check ran near the limit.
 
-**The regression is mended. The cliff is lower, but it is still there.**
+**Four causes of the regression are mended, but 700 servers still lose more than on 0.4.0. The cliff is lower, and still there.**
 
 ## Method
 
@@ -30,7 +30,9 @@ Causes were switched off one by one in one build. `scripts/lib/heavy_loads.py` h
 | [Packets grew too old in the socket](bugs/old-packets-fill-a-late-relay.md) | small caps at 2, on two cores: packets forwarded a second | 48,000, up to 0.6 s late | 21,000 to 42,000 | 44,000 to 51,000 |
 
 The first two were mended together, so their gains were not measured apart. The third's figure is from a switch that set
-the same priority. The rule that sets it by the roster's size was not timed.
+the same priority. With the rule that sets it by the roster's size, the move lost **2.9%** on a quiet host, two thirds of
+it in the first second, and 2.0 and 7.7% while the host took 1 and 4% of the CPU. The fleet then lost 3.1, 4.0 and 5.1%,
+where 0.4.0 lost 1.1 to 2.3% on a quiet host.
 
 0.5.0 also asked every server for its rates more often, which doubled the CPU of the servers' monitor threads, to 3% of
 two cores. And each node looked up all its peers twice a second. Neither showed in the shortfall.
