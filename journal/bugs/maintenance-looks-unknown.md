@@ -14,6 +14,33 @@ A tester that wrote none of the code (a model) ran real regions of two to five s
 
 **Tests.** `Observers.DoNotWaitForAnIdleServer*`, `.LogNoUnwatchedTimeAs*` and `.MissNothingOfARemoved*`. `Observers.KnownIssue*` shows the unknown seconds of a restart.
 
+## After the fixes
+
+One run of each release, with five servers and three allocators as real processes. A cap filled on a server that stayed up. Times are from the second that an event is about until a reader had it.
+
+| what was done | `cap_full` in 0.5.0 | now | what else the reader gets now |
+| --- | --- | --- | --- |
+| An idle server was stopped | 2.2 s | 2.1 s | `traffic_unknown` for 2 s, and the event is uncertain |
+| A server with traffic was stopped | 2.3 s | 2.1 s | the same |
+| Four servers were restarted, 3 s apart | 2.2 to 2.3 s | 2.1 to 3.3 s | `traffic_unknown` for 3 s on three of them. All eight events about caps are uncertain |
+| The allocators were restarted, 3 s apart | 2.2 s | 2.1 s | no `nodes_unknown` |
+
+Both releases gave the same events about caps, and exact bills.
+
+Without the line of `find_unknown_traffic` that gives a stopped server up, `Observers.DoNotWaitForAnIdleServer*` fails, and the restart of `Observers.KnownIssue*` misses nothing. So that fix trades two known seconds for promptness.
+
+## Ways to keep a stopped server's last seconds
+
+These come from reading the code. None was built.
+
+| way | what stands against it |
+| --- | --- |
+| The server stays until the watch has read its last second | It now waits 0.5 s at most for its usage to be booked. The watch is 2 to 4 s behind, and a restart cannot forward again until the process has gone. That would lose packets to improve events |
+| It sends its last seconds along with its last statement | The most promising. Each replica must keep them, and a sweep must take them in place of an answer. They need a bound on their size, and a place on disk if a later leader is to derive the same events |
+| Its last statement says since when it has had no packet | Smaller, but it helps only a server whose traffic has left. It needs a new field in the book, and so a level |
+
+The last two would change `Observers.MissOnlyTheLastSeconds*`, which expects the two unknown seconds. None helps the seconds after a quick start. Look at `Recorder::log_early_part` for those: it marks the first sample as averaged, and `answer_rates` then withholds that second and the next. Whether that explains the 3 s above was not tested.
+
 ## A long cut
 
 A server was cut off for 45 s, and dropped 5 s of a group's traffic meanwhile. No event told of that, at either level. 0.5.0 looked back once such a server returned, which [split and doubled other events](../final-events.md).
