@@ -564,7 +564,7 @@ A model that wrote none of these changes read every changed or removed check. It
 | Two `StayingServerTest.*`, two `LostServersTest.*` | They adopt the usage first, and the former allow a gap of 1 s | **A weaker promise**, which the changelog states. The bills are still exact |
 | Three `Reserves.*ButNotForEver` and the like | After a server's loss the rest get 91%, not 98%, until it is removed | **Looser**, which the changelog states. It is still over the floor |
 | Three `LostRunTest.*` | They start at 100.5 s, not 100 | **A changed timing**. The old forms were run, and all three fail. The two whose output was read have one more second of an `unknown` gap, and the lost server's gap is whole |
-| `Observers.MissNothingOfAServerThatIsRestartedInOrder` | New | It **claims too much**: a real server [can give `traffic_unknown`](bugs/maintenance-looks-unknown.md) |
+| `Observers.MissNothingOfAServerThatIsRestartedInOrder` | New | It **claims too much**: a real server [can give `traffic_unknown`](bugs/maintenance-looks-unknown.md). `ad039ca2` rightly made it an expected failure. On real processes that commit gave `cap_full` in 2.1 s after an orderly stop, and no `nodes_unknown` in six restarts |
 | `alerts_test.yml` | The alert on drops reads the allocators' gauges | The same ratios. It is now silent while no allocator of this release runs |
 
 ### As strict, or stricter
