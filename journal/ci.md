@@ -25,3 +25,30 @@ Side by side, tests can take each other's ports. Several chose a free port, let 
 
 - The simulator's profile is flat, with no function above 3.1%. A schedule of storms takes 0.8 CPU seconds.
 - Precompiled headers were not tried. They need ccache's checks loosened, clang-tidy cannot read GCC's, and they hide missing includes.
+
+## A CI that can be trusted
+
+Release 0.5.0 passed `.ci/run` at its fifth try, after four different tests had failed. Hundreds of cases timed packets at once, on any core, and shared the kernel's one lock on devices. The script stopped at its first failure and linted last, so each try showed one fault.
+
+| change | why |
+| --- | --- |
+| ctest pins every test to cores of its own | `PROCESSORS` only counted cores. A daemon still waited behind a simulator on the same one. `PROCESSOR_AFFINITY` needs no code of ours |
+| A suite can be marked `MANY_DEVICES`, and then runs apart from the other network suites | One clean-up once held the lock for 2.6 s |
+| `tests/network/host.py` reads stolen time and other programs' time on the suite's cores | A floor that is missed then is reported as invalid. The test goes on, so its cap and its bill are still judged |
+| The BPF programs' verdicts are tested on single packets, and a cap's events on a fake clock | Neither needs real time |
+| One table of layouts replaced many suites of the old router | See [the changed tests](changed-tests.md#with-ports) |
+| Every stage runs, lint first | One run shows all faults |
+
+The changes were made together, so their gains were not measured apart.
+
+| weighed | why not |
+| --- | --- |
+| Run a failed case again | The lock's 153% was a real bug, which a second try would have hidden |
+| Take the suite's own wait for a core as the sign of starvation | The product's own load would excuse it |
+| A virtual machine for each suite | There is only software emulation here, in which floors fall to a quarter |
+
+**What failed.** The new module had the name of one of the second checker's, which then could not start. A tester found that an hour later.
+
+**A start can wait for every core.** While a benchmark loaded 1.5 million elements into nftables in one step, one core ran no kernel worker for minutes. Every node that started meanwhile hung in `MADV_COLLAPSE`, which waits for all cores. It was called for each library, and is now called only for code that can fill a huge page. The path `nftables` of `scripts/bench-attached` still loads in one step, so run it alone.
+
+**Not done.** The monitor's glue is still tested on real processes, outside the simulator. A starved second excuses any floor of the next 15 s.

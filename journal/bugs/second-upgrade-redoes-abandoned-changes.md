@@ -36,3 +36,8 @@ Every release rewrites `witness.record`. This one sets a field there that the ea
 The tester of the latest fixes (a model) then restarted a server that had heard the leader, but had got no table. It had set the field before it had taken the mark off `policy.record`. The field is now set only after that write: `CopiesOfAnEarlierRelease.NorAfterARunWithoutATable`.
 
 **Open.** That tester also showed that 0.1.0 does not rewrite `witness.record`. After a return to it that leaves `policy.record` in place, the bug shows as before: `CopiesOfAnEarlierRelease.KnownIssue*`. A missing record cannot count as the sign, as of over 128 servers some are never witnesses, and would never redo a change. By reading, that is already so for one that was last a witness under 0.4.0.
+
+Two more signs were weighed, by reading, and neither was built:
+
+- The only file that a server of 0.1.0 writes is `telemetry.db`. A row there could name the last run of a later release, so that a newer run shows the way back. But the record is read before that file is opened, and a server must forward though its disk hangs.
+- The first upgrade from a release without levels could fork the history, so that no version is given twice. That does nothing for records that 0.5.0 has written.
