@@ -546,6 +546,19 @@ such servers, it now takes the source to have paid at some moment between the se
 for the lost ones. That is **weaker** for those sources, whose floor it no longer proves. The same record then had a
 fullest second of 100.2% and no wrong bill. It ran on three cores, so its floors and holds were invalid.
 
+A model that did not write that change has read it, and ran nothing. Its verdict is **looser than ports need**. Relays,
+destinations and flows with one member are judged as before. But the excuse covers every packet between members, though only
+the destination's cap can hold or drop one behind the port:
+
+- `left` sends 18 Mbps under a cap of 10 to `right`, whose cap of 25 has room, so it needs no excuse while that cap is
+  served. On attached servers it may now be billed for all 18. A bill for packets that the source's own cap dropped would pass.
+- Lost packets count towards the source's floor, so `left` would reach it if its routers forwarded nothing. `right` is
+  exempt from floors. `giver` no longer shows that it needs the packets which it shares.
+- The wait at the source's own cap counts as doubt, so a wait of 100 ms hides an excess of about 10% in these flows.
+
+As strict as ports allow would be to excuse a packet only while its destination's cap can be full, to bound that bill by
+the source's cap too, and to leave such a source's floor unjudged instead of counting it as met.
+
 ## From `5d349317` to `2071be0a`
 
 A model that wrote none of these changes read every changed or removed check. It ran the old form only where a row says so.
