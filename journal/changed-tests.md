@@ -559,6 +559,9 @@ the destination's cap can hold or drop one behind the port:
 As strict as ports allow would be to excuse a packet only while its destination's cap can be full, to bound that bill by
 the source's cap too, and to leave such a source's floor unjudged instead of counting it as met.
 
+Since then, packets that are lost on their way to a cap with room no longer count towards the source's floor, so `left` is
+owed its floor again. The other two points stand.
+
 ## From `5d349317` to `2071be0a`
 
 A model that wrote none of these changes read every changed or removed check. It ran the old form only where a row says so.

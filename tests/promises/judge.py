@@ -41,6 +41,8 @@ class Load:
     """Packets that surely count towards a cap, packets that may, and what was surely offered to it."""
     counted: list[Arrival] = field(default_factory=list)
     doubtful: list[Arrival] = field(default_factory=list)
+    # Bytes that may have been billed at a port, and lost behind it to a cap with room. They fill no floor.
+    lost_behind_a_port: int = 0
     offered: list[tuple[float, int, int]] = field(default_factory=list)
     passed: list[tuple[float, int, int]] = field(default_factory=list)  # the part of that which arrived
     # The doubtful packets that surely count towards either this cap or one other group's, by that group.
@@ -157,6 +159,8 @@ class Judge:
             # These servers charge the source first, and the destination's cap may then hold or drop it.
             is_between_members = {direction for _, direction in self.lanes_of(flow)} == {'egress', 'ingress'}
             early = self.record.attached if is_between_members and lane[1] == 'egress' else []
+            has_room_behind = all(' '.join(other) in self.record.held_back
+                                  for other in self.lanes_of(flow) if other[1] == 'ingress')
             for server, sent, arrived in zip(packets.server, packets.sent, packets.arrived):
                 last = sent if arrived == NEVER else arrived
                 groups = {group for group, begin, end in homes[server] if begin <= last and sent <= end}
@@ -166,7 +170,10 @@ class Judge:
                 if sure:
                     load.offered.append((sent, flow.size, server))
                 if arrived == NEVER:
-                    load.doubtful += [(sent, sent, flow.size, server)] * (server in early)
+                    if server in early and has_room_behind:
+                        load.lost_behind_a_port += flow.size
+                    elif server in early:
+                        load.doubtful.append((sent, sent, flow.size, server))
                     continue
                 if sure:
                     load.passed.append(load.offered[-1])
@@ -207,7 +214,7 @@ class Judge:
     def check_bills(self, lane: Lane, load: Load) -> None:
         """A gap excuses only the bytes of the server that it names."""
         unseen = self.record.overflowed * self.lumps(lane)[0] // 8
-        most = sum(size for _, _, size, _ in load.counted + load.doubtful) + unseen
+        most = sum(size for _, _, size, _ in load.counted + load.doubtful) + load.lost_behind_a_port + unseen
         for replica, bills in enumerate([] if is_ceiling(lane[0]) else self.record.bills):
             billed = bills.get(' '.join(lane), 0)
             least = sum(size for _, _, size, server in load.counted if f's{server}' not in bills)
