@@ -46,6 +46,7 @@ two cores. And each node looked up all its peers twice a second. Neither showed 
 | | 60 servers and 280 Mbps on two cores | 56, 51, 67, **67%** | 8, 21, 33, **74%** |
 | A late thread reads 64 packets at a time, not 512 | small caps at 2.2: packets a second | 291,000 | 538,000; in its final form 421,000 and 411,000 |
 | | small caps at 1.2 | 10.0% | 8.2%; in its final form 11.0%, on a busier host |
+| | fleet, while the host took 3% of the CPU | **3.1**, 5.2, 4.0% | **3.4**, 2.7, 3.7% |
 | A short socket, and full caps shed first | small caps at 2.2: packets a second | **360,000**; with short reads 261,000 and 403,000 | **291,000**; with short reads 421,000 and 411,000 |
 | | flood; its groups with room | 18.2%; 14.7% | 16.2%; 11.9% |
 
