@@ -574,7 +574,7 @@ A model that wrote none of these changes read every changed or removed check. It
 | The `Conditions.*` on what a server dropped unheard | Removed. `CutServer.ThatStaysAwayLong*` asks for `traffic_unknown` in their place | **A weaker promise** after 30 s, and now [a known issue](bugs/maintenance-looks-unknown.md#a-long-cut). Up to 30 s it is stricter |
 | `NewLeader.StillDatesAnEnd*`, `expect_that_it_stays_full_on()` | They wait 45 and 60 s, not 30 | The first is **looser** in time, by the new wait for a dead server. The second looks for longer |
 | `NewLeader.KnownIssue*`, `Events.KnownIssueASurvivor*`, `PeerThatKnowsNoBetter.KnownIssue*`, `LoneOldReplica.KnownIssue*` | They ask for "uncertain", "unknown" or "not binding", and no longer for the right value | The old scenes still give the old results, but the product now says so. Sound, if that is the promise. `CallsAnEndUncertain*` does not bound how early its end may be, and no test plays two episodes round a dead server but the random ones |
-| `OrderlyStopTest.run_on_another_disk_beside_the_zone()` | A replica has 320 s to become current, not 5 | **Looser**: it is the price of the fix, which the changelog states |
+| `OrderlyStopTest.run_on_another_disk_beside_the_zone()` | A replica has 320 s to become current, not 5 | **Looser**. That fix was undone, and this test and the next are as they were |
 | `OrderlyStopTest.TheNextProcessSavesNothing*` | Two servers are cut off, not one | The old scene is now allowed, and `TheOneWitnessThatARevocationMissed*` checks what the wait protected |
 | Several `StandingPolicy.*`, `CrashAfterALargeChange.*` | The machine keeps its memory | **An easier scene** for those that ask for the policy, as none is followed after a reboot now. Harder for those that ask for none |
 | Two `StayingServerTest.*`, two `LostServersTest.*` | They adopt the usage first, and the former allow a gap of 1 s | **A weaker promise**, which the changelog states. The bills are still exact |

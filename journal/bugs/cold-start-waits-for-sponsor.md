@@ -23,5 +23,3 @@ But an orderly restart beside fewer survivors would then stop traffic until the 
 **Tried: only the servers that it heard.** A prototype kept that set outside the disk. In the test's region, a cold start that lacked one of the five unheard servers then took under 5 s, and one that lacked any of the other three still waited.
 It was left out. The set does not fit in the vote's column, so the log's file would change. By reading, the word would also have to name its set: an older copy of the disk holds another, and could have the word borne out by a server that the revocation left out.
 A slip there renews leases by a cap from before a cut, where this wait takes two faults and ends by itself.
-
-**Closed.** A word now needs a quarter of the witnesses, [for another reason](second-disk-outruns-sponsor.md). A cold start needs over three quarters anyway, and those revoke it: `OrderlyStopTest.AColdStartThatLacksOneServerDoesNotWaitForTheSponsor`.

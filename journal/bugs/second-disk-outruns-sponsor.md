@@ -16,8 +16,10 @@ The sponsor's side gets exactly the messages that it would if the replica had be
 
 **A first fix** covered two disks in one machine. An allocator notes in `/dev/shm` how far it has applied, and the next process believes the sponsor only once it has applied as much: `OrderlyStopTest.ItsDiskIsNotBelievedIfTheMachineRemembersMore`.
 
-**The fix.** The first option need not hold up every start. A word now counts only with a quarter of the witnesses that have seen no new fence. So a process whose fence has reached over three quarters has voided every word, whichever disk it is on. Only one that reaches fewer waits out the five minutes.
-Leases go on meanwhile, by attestation. The name on the disk no longer decides who waits, which also ends [the wait of a cold start](cold-start-waits-for-sponsor.md).
+## A second fix, in `792ebf92`, which was undone
+
+The first option need not hold up every start. A word now counts only with a quarter of the witnesses that have seen no new fence. So a process whose fence has reached over three quarters has voided every word, whichever disk it is on. Only one that reaches fewer waits out the five minutes.
+Leases go on meanwhile, by attestation. The name on the disk no longer decides who waits, which also ended [the wait of a cold start](cold-start-waits-for-sponsor.md).
 
 Each option was built, and played through the tests of consensus, `ScriptedZoneLoss.*` and 100 new seeds of `zones` from 5,400,001. No option failed a seed that the old code passed, as the schedules seldom come this way.
 
@@ -28,7 +30,9 @@ Each option was built, and played through the tests of consensus, `ScriptedZoneL
 | No word | Two stories, in which an orderly restart stopped all capped traffic for good |
 | Wait unless three quarters answer; a word needs a quarter | Nothing, once witnesses on empty disks counted as answering |
 
-**Tests.** `OrderlyStopTest.ItsDiskIsNotBelievedOnceAProcessHasRunOnAnotherBesideTheZone`, `*TheOneWitnessThatARevocationMissed*`, and for the cost `ScriptedZoneLoss.TheFloorIsKeptOnceAReplicaReturns*`.
+**Why it was undone.** We had guessed that only writes would wait, as a leader drops dead witnesses within seconds. CI's storms seed 3910 showed otherwise. Two of six servers died while there was no leader, and two allocators then started without the third.
+They reached two thirds of the witnesses, so neither served, and all capped traffic stopped for what would have been five minutes. 0.5.0 recovers at once. The loss of one zone of three leaves exactly two thirds, and is far more likely than this bug.
 
-**Cost.** Changes and reads wait five minutes if an allocator starts while another is down, and a quarter to a half of the witnesses are silent. A leader drops dead witnesses within seconds, so they must have gone while there was none, or have been stopped in order within ten minutes.
-An orderly restart beside under a quarter of the witnesses now stops traffic, as a crash does. While an allocator of 0.5.0 runs, it goes by the old rules.
+## Open
+
+`OrderlyStopTest.KnownIssueItsDisk*` keeps it. Left to try: a word that needs half of the witnesses, so that the usual majority of them voids it with no wait. An orderly restart would then stop traffic when over half of the witnesses are gone.

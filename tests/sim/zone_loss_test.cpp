@@ -34,20 +34,6 @@ TEST(ScriptedZoneLoss, TrafficReturnsAfterEachReplicaHasBeenRestartedInTurn) {
   EXPECT_GT(static_cast<double>(totals.received) / static_cast<double>(totals.sent), 0.45);
 }
 
-// It may not vote for five minutes, as only two thirds of the witnesses answer.
-TEST(ScriptedZoneLoss, TheFloorIsKeptOnceAReplicaReturnsThatWasDownAsTheZoneDied) {
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    SCOPED_TRACE(seed);
-    Story story(10s, seed);
-    story.plan.scenario.servers = 6;
-    story.flood({0});
-    story.script.fault(1s, "kill", seed % 2 == 0 ? "a0" : "a1");
-    story.script.fault(3s, "kill", "s4-5 a2");
-    story.script.fault(4s, "start", seed % 2 == 0 ? "a0" : "a1");
-    story.expect_floor_owed_and_kept_to_the_end();
-  }
-}
-
 TEST(ScriptedZoneLoss, AColdStartDoesNotNeedTheServerThatStoppedLast) {
   Story story(12s);
   story.plan.scenario.servers = 8;

@@ -186,7 +186,7 @@ void Replica::Core::part(Instant now, const std::set<NodeIndex>& servers) {
 }
 
 bool Replica::Core::continues_last_process() const {
-  const std::optional<Index> stable = gate_.inherited();
+  const std::optional<Index> stable = orderly_stop_.inherited();
   return stable && applier_.applied() >= std::max(*stable, options_.last_applied);
 }
 

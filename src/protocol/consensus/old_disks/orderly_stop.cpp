@@ -1,11 +1,19 @@
 #include "consensus/old_disks/orderly_stop.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "consensus/old_disks/witness_quorum.h"
+#include "consensus/raft/raft_adapter.h"
 
 namespace tidegate::consensus {
 namespace {
 
 constexpr Duration kSendEvery = 10ms;
+
+// Long enough for a reboot. The wait starts later than the word, and is longer than any drift makes that.
+constexpr Duration kWordLasts = 5min;
+constexpr Duration kWaitForSponsor = kWordLasts + 15s;
 
 }  // namespace
 
@@ -14,7 +22,8 @@ OrderlyStop::OrderlyStop(Instant now, std::uint64_t nonce, Log& log, Messenger& 
       log_(log),
       messenger_(messenger),
       next_ticket_(nonce),
-      waits_until_(now + kWaitForWords) {}
+      waits_until_(now + kWaitForSponsor),
+      witnesses_(members_of(witness_set_of(log.witnesses_entry(log.last_index())))) {}
 
 void OrderlyStop::begin(Instant now) {
   // The disk has room for one name, and the last sponsor's word must be spent first.
@@ -68,8 +77,18 @@ void OrderlyStop::on_gate_answer(NodeIndex from, Index parted_at) {
   log_.set_sponsor(std::nullopt);
 }
 
+void OrderlyStop::on_informed_witness(NodeIndex server, Term term) {
+  if (witnesses_.contains(server)) lowest_witnessed_ = std::min(lowest_witnessed_.value_or(term), term);
+}
+
+std::optional<Index> OrderlyStop::inherited() const {
+  if (!inherited_ || !lowest_witnessed_ || *lowest_witnessed_ / kEpoch > inherited_->term / kEpoch)
+    return std::nullopt;
+  return inherited_->index;
+}
+
 void OrderlyStop::tick(Instant now) {
-  if (awaited_sponsor() && are_words_over(now)) log_.set_sponsor(std::nullopt);
+  if (awaited_sponsor() && now >= waits_until_) log_.set_sponsor(std::nullopt);
   if (now < send_at_) return;
   send_at_ = now + kSendEvery;
   const std::optional<NodeIndex> sponsor = log_.sponsor();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "consensus/raft/log.h"
 #include "consensus/routing/messenger.h"
@@ -14,16 +15,15 @@ namespace tidegate::consensus {
 // and is never used for votes or acknowledgements.
 //
 // The replica takes a ticket from a *sponsor*, falls silent, syncs the sponsor's name, and tells it what is
-// stable. For a few minutes, the sponsor repeats that to the next process that asks, and to no other.
+// stable. The sponsor repeats that to the next process that asks, and to no other. A process that finds the
+// name on its disk stays out of Raft until the sponsor has answered or its word has run out. So no process
+// can have helped to save a change in between, even if this disk is a copy, unless it ran on yet another
+// disk.
 //
-// No process may have helped to save a change in between, though it may have run on any disk, out of the
-// sponsor's reach. The RestartGate sees to that.
+// The sponsor may be down for good, so its word can also be *revoked*: by a fence that every witness has
+// adopted. For that, the word is believed only together with one informed witness that has seen no new fence.
 class OrderlyStop {
  public:
-  // Long enough for a reboot. The wait starts later than the word, and is longer than any drift makes that.
-  static constexpr Duration kWordLasts = 5min;
-  static constexpr Duration kWaitForWords = kWordLasts + 15s;
-
   // `nonce` is that of this process's gate.
   OrderlyStop(Instant now, std::uint64_t nonce, Log& log, Messenger& messenger);
 
@@ -46,14 +46,14 @@ class OrderlyStop {
     return is_silent() ? std::nullopt : log_.sponsor();
   }
 
-  // Every word of an earlier process has run out.
-  [[nodiscard]] bool are_words_over(Instant now) const { return now >= waits_until_; }
+  void on_informed_witness(NodeIndex server, Term term);
 
-  // Call it once no word can be borne out any more.
+  // Those that could bear the word out. Call revoke() once all have synced a new fence.
+  [[nodiscard]] const std::set<NodeIndex>& witnesses() const { return witnesses_; }
   void revoke() { log_.set_sponsor(std::nullopt); }
 
-  // What was stable for the last process, if a sponsor has said so.
-  [[nodiscard]] std::optional<Position> inherited() const { return inherited_; }
+  // What was stable for the last process, if a sponsor has said so and a witness bears it out.
+  [[nodiscard]] std::optional<Index> inherited() const;
 
  private:
   struct Ward {
@@ -80,7 +80,9 @@ class OrderlyStop {
   std::uint64_t next_ticket_;
 
   Instant waits_until_;
+  std::set<NodeIndex> witnesses_;
   std::optional<Position> inherited_;
+  std::optional<Term> lowest_witnessed_;
 };
 
 }  // namespace tidegate::consensus

@@ -96,13 +96,12 @@ void RestartGate::on_testimony(Instant now, NodeId from, const wire::Testimony& 
   }
   if (!has_questions() || testimony.ask().nonce() != options_.seed) return;
   const bool informed = testimony.uninformed() == 0;
-  const NodeIndex server = direct ? from.index : testimony.relayed_from();
-  answered_terms_[server] = std::max(answered_terms_[server], testimony.term());
   if (!informed && !testimony.restored()) return;
+  const NodeIndex server = direct ? from.index : testimony.relayed_from();
   Evidence& evidence = testimonies_[server];
   evidence.term = std::max(evidence.term, testimony.term());
   if (informed) evidence.informed_term = std::max(evidence.informed_term.value_or(0), testimony.term());
-  if (informed && !evidence.first_informed_term) evidence.first_informed_term = testimony.term();
+  if (informed) orderly_stop_.on_informed_witness(server, testimony.term());
   evidence.position = std::max(evidence.position, position_of(testimony.position()));
   learn_witnesses(testimony.witnesses());
   judge(now);
@@ -148,7 +147,7 @@ void RestartGate::ask() {
   const Term witness_fence = replicas_fenced_ ? fence_ : 0;
   Message to_peers = gate_ask(options_.seed, messenger_.self(), fence_);
   to_peers.mutable_gate_ask()->set_relay_fence(witness_fence);
-  for (const NodeIndex server : members_of(witnesses_)) {
+  for (const NodeIndex server : servers_to_ask()) {
     if (has_testified_informed(server, witness_fence)) continue;
     messenger_.to_server(server, gate_ask(options_.seed, messenger_.self(), witness_fence));
     if (!peers_.empty()) to_peers.mutable_gate_ask()->add_relay_to(server);
@@ -201,8 +200,7 @@ void RestartGate::try_witnesses(Instant now) {
     if (is_patient && count_replicas(now, 0) < voters_.size()) return;
     const Instant not_before =
         std::max(fence_after_, leader_answered() ? started_at_ + kHeadStartUnderLeader : now);
-    if (now < not_before || voters_position_.index == 0 || !replicas_reached(now, 0) ||
-        !witnesses_agree(now, 0)) {
+    if (now < not_before || voters_position_.index == 0 || !replicas_reached(now, 0) || !witnesses_agree(0)) {
       return;
     }
     // Far more than the elections that can pass unseen. The operator's word needs no confirming.
@@ -237,7 +235,7 @@ bool RestartGate::spread_fence(Instant now) {
     replicas_fenced_ = true;
     ask_at_ = now;
   }
-  return witnesses_agree(now, fence_);
+  return witnesses_agree(fence_);
 }
 
 void RestartGate::join(Instant now, Position min_log) {
@@ -297,26 +295,16 @@ bool RestartGate::has_testified_informed(NodeIndex server, Term term) const {
   return found != testimonies_.end() && found->second.informed_term >= term;
 }
 
-// A majority of replicas knows the newest list of witnesses.
-std::optional<Index> RestartGate::inherited() const {
-  const std::optional<Position> word = orderly_stop_.inherited();
-  if (!word || !has_heard_majority()) return std::nullopt;
-  const auto has_seen_no_fence = [&](NodeIndex server) {
-    const auto found = testimonies_.find(server);
-    return found != testimonies_.end() && found->second.first_informed_term &&
-           *found->second.first_informed_term / kEpoch <= word->term / kEpoch;
-  };
-  return a_quarter_of(witnesses_, has_seen_no_fence) ? std::optional(word->index) : std::nullopt;
+std::set<NodeIndex> RestartGate::servers_to_ask() const {
+  std::set<NodeIndex> servers = members_of(witnesses_);
+  if (awaits_sponsor()) servers.insert(orderly_stop_.witnesses().begin(), orderly_stop_.witnesses().end());
+  return servers;
 }
 
-bool RestartGate::witnesses_agree(Instant now, Term term) const {
-  const auto has_answered = [&](NodeIndex server) {
-    const auto found = answered_terms_.find(server);
-    return found != answered_terms_.end() && found->second >= term;
-  };
-  const bool no_word_counts =
-      passed_ || orderly_stop_.are_words_over(now) || over_three_quarters_of(witnesses_, has_answered);
-  return options_.trust_disk || (no_word_counts && witnesses_reached(term));
+bool RestartGate::witnesses_agree(Term term) const {
+  const auto testified = [&](NodeIndex server) { return has_testified(server, term); };
+  if (awaits_sponsor() && !std::ranges::all_of(servers_to_ask(), testified)) return false;
+  return options_.trust_disk || witnesses_reached(term);
 }
 
 bool RestartGate::witnesses_reached(Term term) const {
@@ -365,6 +353,11 @@ std::string RestartGate::problem() const {
     return absl::StrCat("catching up: the log ends at entry ", log_.last_index(),
                         ", and others have seen entry ", min_log_->index, hint_at_loss());
   }
+  if (const std::optional<NodeIndex> sponsor = orderly_stop_.awaited_sponsor())
+    return absl::StrCat(
+        "waiting up to five minutes for a", *sponsor,
+        ", which saw this replica stop, or for a majority of replicas and every server that ran with them",
+        silent_witnesses());
   std::string silent;
   for (const NodeIndex voter : voters_) {
     if (voter != messenger_.self() && !peers_.contains(voter))
@@ -379,8 +372,8 @@ std::string RestartGate::problem() const {
   if (options_.trust_disk)
     return absl::StrCat("about to give up the changes that only these may hold, unless they start: ", silent);
   return absl::StrCat("cannot rule out an old disk: waiting for ", silent,
-                      ", or for a majority of replicas and three quarters of the servers that ran with them "
-                      "(after five minutes, half will do if they have not restarted)",
+                      ", or for a majority of replicas and most of the servers that ran with them (three "
+                      "quarters, if they have restarted)",
                       silent_witnesses());
 }
 
@@ -398,7 +391,7 @@ std::string RestartGate::silent_witnesses() const {
   constexpr int kMostNamed = 16;
   std::string names;
   int count = 0;
-  for (const NodeIndex server : members_of(witnesses_)) {
+  for (const NodeIndex server : servers_to_ask()) {
     if (!has_testified(server, 0) && ++count <= kMostNamed) absl::StrAppend(&names, " s", server);
   }
   if (count > kMostNamed) absl::StrAppend(&names, " and ", count - kMostNamed, " more");

@@ -31,10 +31,6 @@ namespace tidegate::consensus {
 // witnesses. So no election follows a fence until it is *confirmed*: synced by every voter, or by a majority
 // and then by most witnesses. Whoever set it may be gone, so each replica that is left at a fence sees to
 // that itself.
-//
-// An earlier process, on another disk, may have left word of an OrderlyStop with a replica that is out of
-// reach. A word counts only with a quarter of the witnesses that have seen no fence since. So the proof by
-// witnesses takes over three quarters of them, until every such word has run out.
 class RestartGate {
  public:
   RestartGate(Instant now, const ReplicaOptions& options, Log& log, RaftAdapter& raft,
@@ -63,9 +59,6 @@ class RestartGate {
   [[nodiscard]] bool has_heard_majority() const;
   [[nodiscard]] bool knows_longer_log() const;
 
-  // What was stable for the last process, if its sponsor has said so and the witnesses bear that out.
-  [[nodiscard]] std::optional<Index> inherited() const;
-
   // Why the gate is not passed yet. Empty once it is.
   [[nodiscard]] std::string problem() const;
 
@@ -76,8 +69,7 @@ class RestartGate {
   };
   struct Evidence {
     Term term = 0;
-    std::optional<Term> informed_term;        // The highest that it gave as an informed witness,
-    std::optional<Term> first_informed_term;  // and the first.
+    std::optional<Term> informed_term;  // The highest that it gave as an informed witness.
     Position position;
   };
 
@@ -101,10 +93,11 @@ class RestartGate {
   [[nodiscard]] bool has_testified(NodeIndex server, Term term) const;
   [[nodiscard]] bool has_testified_informed(NodeIndex server, Term term) const;
   [[nodiscard]] bool witnesses_reached(Term term) const;
-  [[nodiscard]] bool witnesses_agree(Instant now, Term term) const;
+  [[nodiscard]] bool witnesses_agree(Term term) const;
   [[nodiscard]] bool awaits_sponsor() const {
     return orderly_stop_.awaited_sponsor() && !options_.trust_disk;
   }
+  [[nodiscard]] std::set<NodeIndex> servers_to_ask() const;
   [[nodiscard]] std::size_t count_replicas(Instant now, Term term) const;
   [[nodiscard]] bool replicas_reached(Instant now, Term term) const;
   [[nodiscard]] bool leader_answered() const;
@@ -130,9 +123,6 @@ class RestartGate {
   std::set<NodeIndex> to_ask_;
   std::map<NodeIndex, Peer> peers_;
   std::map<NodeIndex, Evidence> testimonies_;
-
-  // Also of witnesses on empty disks. Those may forget a fence, but no leader below it can inform them.
-  std::map<NodeIndex, Term> answered_terms_;
 
   Term fence_ = 0;
   bool replicas_fenced_ = false;

@@ -41,20 +41,6 @@ template <typename Testified, typename Informed>
   });
 }
 
-// A quarter always has one in common with over three quarters.
-template <typename Predicate>
-[[nodiscard]] bool a_quarter_of(const wire::WitnessSet& set, Predicate holds) {
-  return of_each_list(set, [&](const auto& list) {
-    return !list.empty() && 4 * std::ranges::count_if(list, holds) >= list.size();
-  });
-}
-
-template <typename Predicate>
-[[nodiscard]] bool over_three_quarters_of(const wire::WitnessSet& set, Predicate holds) {
-  return of_each_list(
-      set, [&](const auto& list) { return 4 * std::ranges::count_if(list, holds) > 3 * list.size(); });
-}
-
 [[nodiscard]] inline std::set<std::uint32_t> members_of(const wire::WitnessSet& set) {
   std::set<std::uint32_t> members(set.current().begin(), set.current().end());
   members.insert(set.previous().begin(), set.previous().end());
