@@ -595,3 +595,7 @@ A model that wrote none of these changes read every changed or removed check. It
 | `OrderlyStopTest.ItsDiskIsNotBelievedIfTheMachine*` | A plainer scene, in which only the memory can refuse the disk |
 | The other expected failures that became plain tests | The same checks, in `ApiClient`, `StandingPolicy`, `Reserves`, `ReservesAndNewCaps`, `CloneTest`, `UnknownOriginTest`, `ColdStartTest` and `test_queues.py`. The first stop of `ColdStartTest` is as it was, and its second is longer |
 | `.ci/run`, `scripts/test` | No stage is gone, and a failed one still fails the run. Exit code 77 now counts as a skip in every stage, not only in one |
+
+## Guests that start
+
+`GuestFlow` began to send before its TAP was up. It now begins when the TAP is in its bridge, as [Linux's own drops in between](bugs/opening-port-bills-the-barriers-drops.md) are billed. A new test has the guest send before the daemon has seen its TAP, and asks for the same exact bill. The author of that fix made this change.

@@ -47,6 +47,11 @@ The changes were made together, so their gains were not measured apart.
 | Take the suite's own wait for a core as the sign of starvation | The product's own load would excuse it |
 | A virtual machine for each suite | There is only software emulation here, in which floors fall to a quarter |
 
+| full run | result |
+| --- | --- |
+| `956e4d0b`, beside other work, 32 minutes | Two findings of lint, two stale safety rules, and one test of ports that had been mended meanwhile. Storms seed 3910 showed that [a fix stopped traffic](bugs/second-disk-outruns-sponsor.md) |
+| `afc0492f` | One test of 96 failed, for [a wrong bill](bugs/opening-port-bills-the-barriers-drops.md) |
+
 **What failed.** The new module had the name of one of the second checker's, which then could not start. A tester found that an hour later.
 
 **A start can wait for every core.** While a benchmark loaded 1.5 million elements into nftables in one step, one core ran no kernel worker for minutes. Every node that started meanwhile hung in `MADV_COLLAPSE`, which waits for all cores. It was called for each library, and is now called only for code that can fill a huge page. The path `nftables` of `scripts/bench-attached` still loads in one step, so run it alone.

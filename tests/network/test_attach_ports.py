@@ -28,7 +28,7 @@ def bridge_the_uplink():
 
 
 class GuestFlow(Flow):
-    """From a guest on a new TAP of br0. It sends from before the TAP is up, and deletes it at the end."""
+    """From a guest on a new TAP of br0. It sends once the TAP is bridged, and deletes it at the end."""
 
     def __init__(self, name, member, bits_per_second):
         self.name, self.member = name, member
@@ -38,9 +38,9 @@ class GuestFlow(Flow):
         super().__init__(member, bits_per_second, sockets=(tap, receiver))
 
     def __enter__(self):
-        super().__enter__()
+        # Linux drops what comes between these two steps, behind the port, so it would rightly be billed.
         run(f"ip link set {self.name} master br0 up", "router")
-        return self
+        return super().__enter__()
 
     def __exit__(self, *_):
         self.running = False
@@ -92,6 +92,17 @@ class Hypervisor(PortsTest):
         flows = [self.expect_capped(GuestFlow(name, MEMBERS[0], 3 * CAP)) for name in ("tap7", "tap7")]
         self.assertTrue(self.router.is_leased())
         self.expect_healthy()
+        self.expect_bill("egress", *flows)
+
+    def test_a_guest_that_sends_while_its_port_opens_is_billed_only_for_what_passes(self):
+        self.lay_host(["tap*"])
+        self.start("1Gbps")
+        flows = []
+        for _ in range(6):
+            with contextlib.ExitStack() as guest:
+                with self.server_paused():
+                    flows.append(guest.enter_context(GuestFlow("tap7", MEMBERS[0], 3 * CAP)))
+                eventually(lambda: flows[-1].times, 20)
         self.expect_bill("egress", *flows)
 
     def test_a_new_guest_is_closed_while_the_daemon_is_paused_or_dead_and_opens_afterwards(self):

@@ -219,8 +219,13 @@ absl::Status Attachment::keep_first(const Hook& hook, Duty duty) {
   const Fd& code = code_for(duty, hook.side);
   if (hook.first_id() == id_of(code)) return absl::OkStatus();
   const Device& device = layout_[hook.device];
-  TIDEGATE_TRY(hook.attach(code, code_for(Duty::kClosed, hook.side)));
   const auto before = placed_.find(hook.device);
+  // The barrier lies behind a port's incoming hook, and would drop what that has billed.
+  const bool awaits_barrier =
+      has_begun_ && before == placed_.end() && duty == Duty::kPort && hook.side == Hook::Side::kIncoming;
+  const Fd& stand_in = code_for(Duty::kClosed, hook.side);
+  TIDEGATE_TRY(hook.attach(awaits_barrier ? stand_in : code, stand_in));
+  if (awaits_barrier) behind_barrier_.insert(hook.device);
   if (before == placed_.end()) {
     if (has_begun_ && duty == Duty::kPort && has_passed_barrier(layout_, device)) mark_gap();
     return absl::OkStatus();
@@ -301,6 +306,10 @@ absl::Status Attachment::attach_all(Faults& faults) {
   if (!has_begun_) status.Update(xdp_.detach_others());
   open_barrier();
   status.Update(barrier_.keep(wanted_));
+  for (const int port :
+       std::exchange(behind_barrier_, {})) {  // One that fails stays closed until the next look.
+    Hook{port, Hook::Side::kIncoming}.attach(program_.port_in, program_.incoming_stand_in).IgnoreError();
+  }
   const auto has_link = [this](int port) { return layout_[port].has_link; };
   const bool awaits_guests = !list_.are_uplinks && std::ranges::any_of(list_.entries, PortList::is_pattern);
   if (!awaits_guests && std::ranges::none_of(layout_.ports, has_link))

@@ -89,7 +89,8 @@ class Attachment {
   std::map<Place, DeviceFacts> published_;
   std::map<int, Duty> placed_;
   DeviceSet former_ports_;
-  std::map<int, Instant> strays_;     // The devices that are no ports, and when a member last used them.
+  DeviceSet behind_barrier_;       // New ports, whose incoming hooks have stand-ins until the barrier opens.
+  std::map<int, Instant> strays_;  // The devices that are no ports, and when a member last used them.
   std::vector<std::string> awaited_;  // The names that no device has had since the start.
   Instant looked_at_ = kLongAgo;
   Instant marks_until_ = kLongAgo;
