@@ -12,3 +12,7 @@
 **Fix.** A new port's incoming hook gets the stand-in, which passes only the machine's own packets. The real program takes its place once the barrier is open. The test's guests now begin to send when that command has ended. Both figures were then 0, with 24 guests.
 
 **Test.** `test_a_guest_that_sends_while_its_port_opens_*` holds the daemon back, so that the guest always comes first. It fails without the fix.
+
+## Open
+
+A second model read the fix, and found the tests as strict as before. It also found that a device which already had programs, such as one that is renamed to match a pattern, gets no stand-in. And the real program is put on even if the barrier has failed to open.
