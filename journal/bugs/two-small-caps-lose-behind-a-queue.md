@@ -11,4 +11,4 @@ Those ran beside other tests. `explain` gives `slice_lag` at both caps, and some
 
 **Likely cause, by reading.** A packet used to pay both caps in one visit to the daemon. It now waits for each in turn, so packets reach the queue in bunches. A cap may owe only one surcharge at a time (`try_owe()`), and the next costs it packets.
 
-**Test.** `test_nor_does_it_cost_two_such_caps_more` became `test_known_issue_a_slow_queue_costs_two_*`. The scene and the mark of 96% are the same, but it now fails only under 90%, which is **looser**. Nobody else has checked that change. Make it a plain test again with the fix.
+**Test.** `test_nor_does_it_cost_two_such_caps_more` keeps its limit of 96%, so it fails now and then until this is mended.

@@ -221,14 +221,11 @@ class Queues(RouterTest):
             self.assertGreater(8 * LENGTH * sum(seen < at < seen + 1 for at in flow.times), 0.5 * CAP)
 
     @unittest.mock.patch.object(AttachedRouter, "min_cap", "2Mbps")
-    def test_known_issue_a_slow_queue_costs_two_small_caps_with_room_next_to_nothing(self):
+    def test_nor_does_it_cost_two_such_caps_more(self):
         self.lay_a_slow_exit(["lan0", "wan0"])
         self.router.tidegate(f"group set shop --cap 2Mbps --members {OUTSIDE[0]} --wait")
-        arrived = self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20))
         with floor(self):
-            self.assertGreater(arrived, 0.9)
-        if arrived <= 0.96:
-            print(f"Known issue shows in {self.id()}: {arrived:.0%} arrived")
+            self.assertGreater(self.keep_a_queue_beside(Flow(MEMBERS[0], CAP / 20)), 0.96)
 
     def test_packets_outlast_a_queue_before_their_exit_while_their_core_forwards_many_more(self):
         cores = os.sched_getaffinity(0)
