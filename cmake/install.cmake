@@ -26,7 +26,7 @@ install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.s
   packaging/tidegate-attached@.service packaging/tidegate-bird@.service packaging/run-tidegate-bpf.mount DESTINATION lib/systemd/system)
 
 # The manual, and all that it links to, laid out as in the source tree. scripts/check-links finds what is missing.
-install(DIRECTORY docs journal TYPE DOC)
+install(DIRECTORY docs TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 foreach(linked IN ITEMS
     bench/README.md examples/bird/bird.conf examples/dpdk/README.md examples/forwarder/forwarder.c include/tidegate/tidegate.h
@@ -36,6 +36,17 @@ foreach(linked IN ITEMS
   cmake_path(GET linked PARENT_PATH folder)
   install(FILES ${linked} DESTINATION ${CMAKE_INSTALL_DOCDIR}/${folder})
 endforeach()
+# The journal stays with the source, so links to it become plain text.
+install(CODE "set(manual ${CMAKE_INSTALL_DOCDIR})")
+install(CODE [=[
+  cmake_path(ABSOLUTE_PATH manual BASE_DIRECTORY "${CMAKE_INSTALL_PREFIX}")
+  file(GLOB_RECURSE pages "$ENV{DESTDIR}${manual}/*.md")
+  foreach(page IN LISTS pages)
+    file(READ "${page}" text)
+    string(REGEX REPLACE "\\[([^][]*)\\]\\([./]*journal/[^)]*\\)" "\\1" text "${text}")
+    file(WRITE "${page}" "${text}")
+  endforeach()
+]=])
 
 install(TARGETS tidegate_library EXPORT tidegate)
 install(DIRECTORY include/ TYPE INCLUDE)

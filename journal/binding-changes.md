@@ -18,7 +18,7 @@ one old allocator all three took even shares of the old cap.
 | `binding`: no straggler, and recorded by half of the servers and by K + 1 | Chosen |
 
 K + 1 records are in every set of N − K pledges. Half leaves room for the quarter of old disks that
-[the storage](../docs/storage.md#when-a-change-is-saved) allows, if K is at most a quarter of N.
+[the storage](../docs/developers/storage.md#when-a-change-is-saved) allows, if K is at most a quarter of N.
 
 A heartbeat now says how many of its versions are not yet synced. 0.5.0 ignores that field, and its servers count as
 having recorded what they have applied, so it needs no level.

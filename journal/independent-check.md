@@ -2,7 +2,7 @@
 
 The simulator and the lab share one auditor, so one misreading of a promise would pass both. `tests/promises` was written
 afresh by a model that wrote none of the product and read none of its code, the auditor's included. It uses only the
-outside interface. [The docs](../docs/checking.md) say how to run it. A second model, which also wrote none of the product,
+outside interface. [The docs](../docs/developers/checking.md) say how to run it. A second model, which also wrote none of the product,
 listed the promises again at eea6527, and added roster changes, holds and two full caps that share packets (bb68d2b). A seed means other
 traffic and faults from that commit on. A third listed them at 9ebb577, and added unequal caps, packets of 64 to 9,000 bytes, rolling upgrades and
 the checks *alone*, *majority* and *outage floor* (356c993), which changed the traffic once more. A fourth listed them for the new core, and added trains, ceilings,
@@ -392,7 +392,7 @@ Regions of six servers and 3,700 groups were upgraded under traffic and writes: 
 closed intervals of usage and the past of `explain` were the same on every replica afterwards, but for finding 25. The old backup restored, and `status` named the nodes that were left behind.
 Going back is not refused: 0f7d257 ran on the new files in one run, lost no change, and logged that it could not write to `telemetry.db`.
 
-[Running a region](../docs/running.md) and [operations](../docs/operations.md) were followed with the package, TLS and the user `tidegate`, through both recoveries of [storage](../docs/storage.md). At 5b657d1 that gave finding 26. Ten other differences were the script's own wrong expectations. At f759007 every step did what the manual says.
+[Running a region](../docs/running.md) and [operations](../docs/operations.md) were followed with the package, TLS and the user `tidegate`, through both recoveries of [storage](../docs/developers/storage.md). At 5b657d1 that gave finding 26. Ten other differences were the script's own wrong expectations. At f759007 every step did what the manual says.
 There was no systemd, so the units were only verified, and nodes were started by hand.
 
 ### Each promise

@@ -1,7 +1,7 @@
 # Tracing datagrams through the kernel
 
 **Problem.** The relay counted a datagram as gone when `sendmmsg` returned. With a gateway that answered no ARP for 1.5 s, three servers' neighbour queues then emptied on top of a full second: 124% of a strict cap.
-Under a queue that drops its oldest packet, 12 MB were billed for 6 that left. [The manual](../docs/kernel-queues.md) describes what the relay does now.
+Under a queue that drops its oldest packet, 12 MB were billed for 6 that left. [The manual](../docs/developers/kernel-queues.md) describes what the relay does now.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # The rules of the lease protocol, and the reason for each
 
-[The manual](../docs/leases.md) says what an operator sees of leases. These are the finer rules that `src/protocol/lease` follows. N is the number of servers in the roster, and K is `tolerated_dead`.
+[The manual](../docs/developers/leases.md) says what an operator sees of leases. These are the finer rules that `src/protocol/lease` follows. N is the number of servers in the roster, and K is `tolerated_dead`.
 
 ## Timing
 

@@ -1,6 +1,6 @@
 # Leases: who renews them, and for how long
 
-> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/developers/slices.md#tokens) do that now.
 
 A dead server's share is stranded for one lease, so the lease should be short. A healthy server that loses its lease
 drops to the even share, so it should be long. These are the choices between the two.

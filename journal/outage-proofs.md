@@ -24,7 +24,7 @@ A server writes `outage.record` in its data directory when it first takes the ev
 An address that a server knows nothing of may have joined a group since it last heard, and a shadow or unlimited group may have a cap in force by now. So without a lease, its grace or an even share, such
 packets pass only for 1 s from a proof that the server lacks no saved change. While there is an owner, any replica that reaches it gives that proof. Otherwise a replica *attests*:
 
-1. A saved change is on every replica, or known to half of the [witnesses](../docs/storage.md). The replica polls them every 150 ms, and needs as many as [its restart gate](../docs/storage.md#when-an-allocator-starts) would.
+1. A saved change is on every replica, or known to half of the [witnesses](../docs/developers/storage.md). The replica polls them every 150 ms, and needs as many as [its restart gate](../docs/developers/storage.md#when-an-allocator-starts) would.
 2. It names its version, and the newest change that its log or any witness knows of beyond that.
 3. A server that has both may rely on it, as of the poll.
 

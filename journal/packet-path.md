@@ -1,6 +1,6 @@
 # Inside the packet path, and its speed case by case
 
-[The manual](../docs/packet-path.md) says what a server does with a packet, and [performance](../docs/performance.md#the-packet-path) sums up these figures.
+[The manual](../docs/developers/packet-path.md) says what a server does with a packet, and [performance](../docs/performance.md#the-packet-path) sums up these figures.
 
 ## The address table
 
@@ -62,7 +62,7 @@ touch nothing shared. `src/protocol/datapath/lanes.h` decides which caps have on
 | A cap | Has | A packet that does not fit |
 | --- | --- | --- |
 | With room, on a slice of 32 Mbps or more | A bucket of 6 to 16 ms | Closes the lane, and goes to the control thread |
-| Full, with 25,000 packets a second here and a slice of 54 Mbps or more that is this server's whole part | A bucket of 2 to 4 ms, and no queue | Is dropped or marked by the worker, [excess packets](../docs/slices.md#a-full-cap) first |
+| Full, with 25,000 packets a second here and a slice of 54 Mbps or more that is this server's whole part | A bucket of 2 to 4 ms, and no queue | Is dropped or marked by the worker, [excess packets](../docs/developers/slices.md#a-full-cap) first |
 | With 2 million packets a second here, or 25,000 while the control thread lags | One of those two. The second is deepened, to 16 ms at most, to hold three jumbo packets | Is dropped by the worker, as is one longer than the whole bucket |
 | Any other | No lane | Every packet is held, and goes through a ring to the control thread's `Policer` |
 

@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-> **Superseded** by [the current figures](../docs/performance.md). The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+> **Superseded** by [the current figures](../docs/performance.md). The "desk" was the part of the owner that handed out tokens; [pools](../docs/developers/slices.md#tokens) do that now.
 
 [The last section](#from-020-to-the-making-of-040) has figures of later commits. The manual carried all others for 0.1.0, until the core was replaced. They describe the old core, or older code round it, and are kept for comparison with
 [today's](../docs/performance.md). Targets and explanations are those of the time. The plots, and `scripts/plot-performance` which drew them, are in `39e22d0`.

@@ -7,7 +7,7 @@ that server from a dead one. If it hands the share on, one such server of 96 add
 If it keeps the share back, one dead server of four holds the group at 75%, which breaks the 90% promise.
 
 So the even share needs proof that nobody is above it. Vouches and pledges give that: K + 1 vouches to pass the even share, N − K
-pledges to use it without a lease, and no server gives both at once. [docs/leases.md](../docs/leases.md) has the ladder. This page
+pledges to use it without a lease, and no server gives both at once. [docs/leases.md](../docs/developers/leases.md) has the ladder. This page
 is about gathering the pledges. The rig and the machine are those of [leases.md](leases.md).
 
 ## Who polls whom
@@ -90,7 +90,7 @@ Only one random schedule in a thousand has 96 servers. Playing 401 of those alon
 Two of the 401 still fail the headless floor, against seven before. Each passed one jumbo packet in about 1.6 s. The check wants two, because its reference bucket starts with two
 packets, which is more than cap ÷ N allows in a second. The check was left as it is.
 
-**What no policer can give.** The [second checker](../docs/checking.md) asks for 90% less one packet in every sliding second. When a second is full, the next packet may leave only
+**What no policer can give.** The [second checker](../docs/developers/checking.md) asks for 90% less one packet in every sliding second. When a second is full, the next packet may leave only
 after an old one has surely left the window, so for a millisecond or two the window lacks both. With packets over a tenth of the share, that is under the bar. Gaps in Poisson
 arrivals that outlast the longest hold cost another packet. On 96 real servers (seed 2, three outages in 40 s, load average 43), its emptiest seconds were these. "Before" is from a longer run at 11085f8.
 

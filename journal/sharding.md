@@ -1,6 +1,6 @@
 # One owner, many threads
 
-> **Superseded** by [the core](core.md), which removed the threads that this page ships. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+> **Superseded** by [the core](core.md), which removed the threads that this page ships. The "desk" was the part of the owner that handed out tokens; [pools](../docs/developers/slices.md#tokens) do that now.
 
 ## The problem
 

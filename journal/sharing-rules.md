@@ -1,13 +1,13 @@
 # The rules by which a cap is shared
 
-[The manual](../docs/slices.md) has the outline and a worked example, and [the core](core.md) has the designs that lost. These are the finer rules, with their reasons.
+[The manual](../docs/developers/slices.md) has the outline and a worked example, and [the core](core.md) has the designs that lost. These are the finer rules, with their reasons.
 
 ## What keeps the cap
 
 A share held for a time is an *area*, and traffic is paid for in area. No two holders ever own the same area, so the cap holds in every second if each keeps within its own.
 Two small parts see to that, in integers. All the rest only proposes: `tidegate sim fuzz --random-planner` divides caps at random, and must still pass none.
 
-**The meter** (`src/protocol/enforce`) alone can let a packet go. Each slice and each pool has one, and a slice's can lend its share to [the workers](../docs/packet-path.md#workers).
+**The meter** (`src/protocol/enforce`) alone can let a packet go. Each slice and each pool has one, and a slice's can lend its share to [the workers](../docs/developers/packet-path.md#workers).
 
 | rule | meaning |
 | --- | --- |
@@ -37,7 +37,7 @@ A server reports a cap's demand, drops included, when that has changed by more t
 | Of a server too far from the owner for tokens | A slice | A slice of what the others cannot fill, or of a small part that all such servers share |
 | Of a server that was lately silent, or loses many frames | The pool | What the others leave of the pool |
 
-The pool matters most for small caps on many servers, and for the first moments after a move. Within a server, all [workers](../docs/packet-path.md#workers) draw on the one slice.
+The pool matters most for small caps on many servers, and for the first moments after a move. Within a server, all [workers](../docs/developers/packet-path.md#workers) draw on the one slice.
 
 An owner carries on through a change of roster, with the default slice that it began with. A roster that grows by over 30% takes a new owner.
 

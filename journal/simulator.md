@@ -1,6 +1,6 @@
 # The simulator
 
-> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/developers/slices.md#tokens) do that now.
 
 Measured on a 32-core virtual machine that was busy with other work. A seed means the same schedule only at one commit.
 

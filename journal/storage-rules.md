@@ -1,6 +1,6 @@
 # Witnesses, elections and files: the finer rules
 
-[The manual](../docs/storage.md) says what survives, and what to do when a disk fails. [Old disks](old-disks.md) has the options that lost.
+[The manual](../docs/developers/storage.md) says what survives, and what to do when a disk fails. [Old disks](old-disks.md) has the options that lost.
 
 ## When a change is saved
 

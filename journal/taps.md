@@ -1,6 +1,6 @@
 # Auditing a region on separate hosts
 
-> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/slices.md#tokens) do that now.
+> **Partly superseded** by [the core](core.md), where it speaks of tokens. The "desk" was the part of the owner that handed out tokens; [pools](../docs/developers/slices.md#tokens) do that now.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **How it showed.** One flow of 1.5 caps moves to another server every 250 ms, on control paths of 48 ms. It got 45% of the cap in the simulator, and 54% on real processes ([finding 30](../independent-check.md)), as it did at 0f7d257.
 
-**Cause.** A share [changes hands](../../docs/slices.md#a-move-step-by-step) in the time to notice and two round trips, and carries nothing meanwhile. A small cut that was still on its way added a third. That was 137 ms of each stay.
+**Cause.** A share [changes hands](../../docs/developers/slices.md#a-move-step-by-step) in the time to notice and two round trips, and carries nothing meanwhile. A small cut that was still on its way added a third. That was 137 ms of each stay.
 
 **Fix.** A token costs the cap one round trip of each second, wherever the flow is. So once half of a full cap's demand has ended within 40 round trips of its start, flows that are younger than that get no slice (`FlowHistory`, `Account::judge_moves`).
 

@@ -17,7 +17,7 @@ With `tolerated_dead` at 0 this limit is gone, and one dead server is enough for
 ## A cold start with a majority of replicas needs three quarters of the servers
 
 Two replicas of three that start cold look the same if one of them is on an old disk, and the third holds a cut that the two lack. Only the servers that witnessed the cut can tell. Half of them know of it, and some of those may be on old disks too.
-To start on fewer would enforce a cap that had been cut. [`--trust-disk`](../../docs/storage.md) is the operator's way to say that the disks are sound.
+To start on fewer would enforce a cap that had been cut. [`--trust-disk`](../../docs/developers/storage.md) is the operator's way to say that the disks are sound.
 
 **Review.** The three arguments hold. Servers that died long ago, or stopped in order, are no exception: whatever P was told before the outage, it cannot know that D has not come back on the other side of a partition.
 Two sets that may each forward on their own must share a server, so any rule that lets P do without D takes the floor from D. Removing D from the roster makes that trade, and is the only way to.

@@ -6,7 +6,7 @@
 namespace tidegate {
 
 // Names one edition of all that nodes say to each other and write to their disks. A region has one level,
-// and a program knows every level up to its newest. See docs/levels.md.
+// and a program knows every level up to its newest. See docs/developers/levels.md.
 using Level = std::uint32_t;
 inline constexpr Level kFirstLevel = 1;
 inline constexpr Level kSecondLevel = 2;

@@ -3,7 +3,7 @@
 #include "base/level.h"
 
 // What a region does only once it has reached a level, because the release before would misread it. Code asks
-// `has(region.level, kSomeFeature)`, and compares no levels itself. See docs/levels.md.
+// `has(region.level, kSomeFeature)`, and compares no levels itself. See docs/developers/levels.md.
 namespace tidegate {
 
 struct Feature {

@@ -6,7 +6,7 @@
 #include "base/level.h"
 #include "wire/config.pb.h"
 
-// The levels that this program knows, and what its commands look like at each. See docs/levels.md.
+// The levels that this program knows, and what its commands look like at each. See docs/developers/levels.md.
 // tests/upgrade/next_level.cpp takes the place of levels.cpp in a program that poses as the next release.
 namespace tidegate {
 

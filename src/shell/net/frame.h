@@ -20,7 +20,7 @@ namespace tidegate {
 // A long Envelope of the feed may be compressed, as one zstd frame.
 //
 // The tag covers the receiver's name too. Nodes refuse any other version, so it stays as it is: formats
-// change by levels (docs/levels.md).
+// change by levels (docs/developers/levels.md).
 inline constexpr unsigned kControlVersion = 5;
 
 inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
