@@ -21,6 +21,7 @@ struct PacketHeader {
   TcpFlow tcp_flow = kNotTcp;
   bool goes_first = false;      // See Worker::favour().
   std::uint16_t unread_ms = 0;  // For how long it has lain in its socket, if that is known.
+  std::uint8_t halvings = 0;    // Of its flood, that it has come through: see LaneRules::screen().
 
   [[nodiscard]] bool is_tcp() const { return tcp_flow > kUnknownFlow; }
   bool operator==(const PacketHeader&) const = default;
