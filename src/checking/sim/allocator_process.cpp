@@ -48,6 +48,13 @@ void AllocatorProcess::boot(Instant now, std::uint64_t seed) {
   for (SliceThreadId id = 0; id < cores_.size(); ++id) cores_[id].start(node_->slices().thread(id));
 }
 
+void AllocatorProcess::share(SharedCores& cores) {
+  using enum SharedCores::Priority;
+  processor()->share(cores, kRaised);
+  for (SliceThreadId id = 0; id < cores_.size(); ++id)
+    cores_[id].share(cores, id == kReceivingThread ? kRaised : kUsual);
+}
+
 // The worst order: the shards go on before the node can learn that its clock has stood still.
 void AllocatorProcess::thaw() {
   for (SliceCore& core : cores_) core.thaw();

@@ -26,6 +26,8 @@ class AllocatorProcess final : public Process, private SliceHost {
   [[nodiscard]] std::size_t owned_shards() const { return node_ ? node_->owned_shards(now()).count() : 0; }
   [[nodiscard]] std::uint64_t leader_term() const { return node_ ? node_->leader_term() : 0; }
 
+  void share(SharedCores& cores) override;
+
   Disk disk;
   std::optional<consensus::DiskContents> saved_disk;
   bool lost_disk = false;  // It was wiped or rewound, and has not served since.

@@ -11,18 +11,23 @@ constexpr std::size_t kSocketPackets = 2048;
 }  // namespace
 
 void Core::offer(std::uint32_t record, const PacketHeader& header) {
-  if (records_.size() == kSocketPackets) return;
+  if (records_.size() == kSocketPackets ||
+      (!records_.empty() && unread_for(records_.front()) > world_.conditions.longest_unread)) {
+    ++world_.unread_packets;
+    return;
+  }
   headers_.push_back(header);
   records_.push_back(record);
 }
 
+Duration Core::unread_for(std::uint32_t record) const {
+  return micros(static_cast<std::uint32_t>(to_micros(world_.now())) - world_.packets[record].sent_us);
+}
+
 void Core::admit(std::size_t count, Police police) {
   decisions_.resize(count);
-  for (std::size_t i = 0; i < count && world_.conditions.knows_arrivals; ++i) {
-    const auto unread_us =
-        static_cast<std::uint32_t>(to_micros(world_.now())) - world_.packets[records_[i]].sent_us;
-    headers_[i].unread_ms = static_cast<std::uint16_t>(std::min<std::uint32_t>(unread_us / 1000, UINT16_MAX));
-  }
+  for (std::size_t i = 0; i < count && world_.conditions.knows_arrivals; ++i)
+    headers_[i].unread_ms = std::min<std::int64_t>(unread_for(records_[i]) / 1ms, UINT16_MAX);
   police(std::span(headers_).first(count), decisions_);
   for (std::size_t i = 0; i < count; ++i) {
     const Decision decision = decisions_[i];

@@ -40,6 +40,7 @@ class Core {
     bool marked = false;
   };
 
+  [[nodiscard]] Duration unread_for(std::uint32_t record) const;
   void add_to_batch(Outgoing packet, Verdict verdict);
   void check_order(std::uint32_t record);
 

@@ -55,6 +55,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kReplaceReplica) replace_replica(seat);
   }
   if (mishap.kind == kStoppedClock || mishap.kind == kStoppedClockInBatch) stop_clocks(seats, mishap);
+  if (mishap.kind == kFewCores) share_cores(seats, mishap);
   if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) {
     const auto smallest = static_cast<std::uint32_t>(plan_.scenario.servers - seats.size());
     world_.history.rosters.push_back({world_.now(), plan_.scenario.duration, smallest});
@@ -95,6 +96,13 @@ void Mishaps::stop_clocks(const std::vector<NodeId>& seats, const Mishap& mishap
     world_.events.call_after(
         mishap.length, [this, seat] { fleet_.apply({.action = FaultAction::kResume, .target = {seat}}); });
   }
+}
+
+// The auditor is not told, so it excuses nothing.
+void Mishaps::share_cores(const std::vector<NodeId>& seats, const Mishap& mishap) {
+  SharedCores& cores = shared_cores_.emplace_back(world_, mishap.cores);
+  for (const NodeId seat : seats) fleet_.process(seat).share(cores);
+  world_.events.call_after(mishap.length, [&cores] { cores.end_shortage(); });
 }
 
 // The twin of a replica starts on a copy of its disk, as a cloned machine would.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -31,6 +32,7 @@ class Mishaps {
   void lose_feed(NodeId seat, Duration length);
   void slow_log(NodeId seat, Duration length);
   void stop_clocks(const std::vector<NodeId>& seats, const Mishap& mishap);
+  void share_cores(const std::vector<NodeId>& seats, const Mishap& mishap);
   void start_twin(NodeId seat, Duration length);
 
   void remove_server(NodeId seat, const Mishap& mishap);
@@ -55,6 +57,7 @@ class Mishaps {
   Admin& admin_;
   const Plan& plan_;
   std::size_t unfinished_ = 0;
+  std::deque<SharedCores> shared_cores_;
 };
 
 }  // namespace tidegate::sim

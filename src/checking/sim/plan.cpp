@@ -18,7 +18,8 @@ std::string_view to_string(Mishap::Kind kind) {
                               "stopped clock on",
                               "stopped clock in a batch on",
                               "slow log to",
-                              "step of the wall clock on"};
+                              "step of the wall clock on",
+                              "too few cores for"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

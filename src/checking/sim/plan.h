@@ -27,12 +27,14 @@ struct Mishap {
     kStoppedClockInBatch,  // The same on servers, between the verdicts on a batch and its sending.
     kSlowLog,   // A replica's log comes at a third of the speed, as over a congested TCP connection.
     kWallStep,  // A server's wall clock is set ahead.
+    kFewCores,  // The nodes have only `cores` between them. Their code must take time.
   };
 
   Kind kind = Kind::kSlowDisk;
   TrueTime at{};
   Duration length{};
   scenario::NodeList target;
+  double cores = 0;
 };
 
 [[nodiscard]] std::string_view to_string(Mishap::Kind kind);

@@ -48,6 +48,9 @@ class Process : public Station, protected Outbox, private Sleeper {
   // Pauses it as a hypervisor does: its clock stands still too. See Conditions::clocks_stop_out_of_reach.
   void pause_machine();
 
+  // All its threads queue for those cores from now on. Those that the daemon raises go first.
+  virtual void share(SharedCores& cores) { processor_.value().share(cores, SharedCores::Priority::kUsual); }
+
   // Runs `step` on the node's event loop: now, at the end of a pause, or never if it is down by then.
   void post(Step step);
 

@@ -20,7 +20,7 @@ constexpr Duration kStaleAfter = 250ms;
 }  // namespace
 
 void Processor::add(Lane lane, Work work) {
-  if (!busy_ && free_at_ <= world_.now()) return run(lane, work);
+  if (!busy_ && free_at_ <= world_.now() && shared_ == nullptr) return run(lane, work);
   std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(lane));
   if (lane == Lane::kTimer) timer_due_ = world_.now() + kLongestRead;
   if (lane != Lane::kOrdinary) {
@@ -34,10 +34,13 @@ void Processor::add(Lane lane, Work work) {
 }
 
 void Processor::wake(std::uint32_t /*tag*/) {
-  if (world_.now() < free_at_) return wake_for_next();  // It has stalled meanwhile.
-  busy_ = false;
+  const bool has_stalled = world_.now() < free_at_;
   const std::optional<Lane> lane = next_lane();
-  if (!lane) return;
+  if (const Duration turn = world_.now() - running_since_;
+      running_on_ != nullptr && (has_stalled || !lane || turn >= SharedCores::kLongestTurn))
+    std::exchange(running_on_, nullptr)->give_back(turn);
+  if (has_stalled || !lane) return wake_for_next();
+  if (shared_ != nullptr && running_on_ == nullptr) return await_turn();
   std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(*lane));
   const Work work = std::move(waiting.front());
   waiting.pop_front();
@@ -52,15 +55,26 @@ void Processor::run(Lane lane, const Work& work) {
   work();
   if (measured) cost_ += from_seconds(to_seconds(thread_time() - start) * code_time_.slowdown);
   time_used_ += cost_;
-  free_at_ = std::max(free_at_, world_.now() + cost_);
+  step_ends_ = world_.now() + cost_;
+  free_at_ = std::max(free_at_, step_ends_);
   if (lane == Lane::kTimer) turn_ends_ = free_at_ + kTurnLength;
   if (lane == Lane::kPackets) batch_due_ = free_at_ + kTurnLength;
   wake_for_next();
 }
 
 void Processor::wake_for_next() {
-  busy_ = next_lane().has_value();
-  if (busy_) world_.events.wake_at(free_at_, *this);
+  busy_ = running_on_ != nullptr || next_lane();
+  if (busy_) world_.events.wake_at(running_on_ != nullptr ? step_ends_ : free_at_, *this);
+}
+
+void Processor::await_turn() {
+  shared_->request(priority_, [this, cores = shared_] {
+    running_on_ = cores;
+    running_since_ = world_.now();
+    time_used_ += SharedCores::kWakeUp;
+    step_ends_ = world_.now() + SharedCores::kWakeUp;
+    wake_for_next();
+  });
 }
 
 std::optional<Processor::Lane> Processor::next_lane() const {

@@ -7,6 +7,7 @@
 #include <functional>
 #include <optional>
 
+#include "sim/shared_cores.h"
 #include "sim/world.h"
 
 namespace tidegate::sim {
@@ -38,6 +39,15 @@ class Processor final : private Sleeper {
     cost_ += static_cast<std::int64_t>(bytes) * code_time_.slice_byte;
   }
   void count_packets(std::size_t packets) { cost_ += static_cast<std::int64_t>(packets) * code_time_.packet; }
+  void count_forwarded(std::size_t packets) {
+    cost_ += static_cast<std::int64_t>(packets) * code_time_.forwarding;
+  }
+
+  // From now on it runs only in its turns on those cores.
+  void share(SharedCores& cores, SharedCores::Priority priority) {
+    shared_ = &cores;
+    priority_ = priority;
+  }
 
   void clear() { lanes_ = {}; }
 
@@ -50,6 +60,7 @@ class Processor final : private Sleeper {
   void wake(std::uint32_t tag) override;
   void run(Lane lane, const Work& work);
   void wake_for_next();
+  void await_turn();
   [[nodiscard]] std::optional<Lane> next_lane() const;
 
   World& world_;
@@ -58,10 +69,16 @@ class Processor final : private Sleeper {
   bool busy_ = false;  // A step is under way, or a wake-up is set.
   Duration cost_{};
   Duration time_used_{};
-  TrueTime free_at_ = -kForever;
+  TrueTime step_ends_ = -kForever;
+  TrueTime free_at_ = -kForever;  // Later than that, if it has stalled.
   TrueTime turn_ends_ = -kForever;
   TrueTime timer_due_ = -kForever;  // From then on, the timer goes before urgent messages.
   TrueTime batch_due_ = -kForever;  // From then on, packets go before whatever else waits.
+
+  SharedCores* shared_ = nullptr;
+  SharedCores::Priority priority_{};
+  SharedCores* running_on_ = nullptr;
+  TrueTime running_since_{};
 };
 
 }  // namespace tidegate::sim

@@ -223,6 +223,7 @@ void ServerProcess::send_batch(Instant now, std::size_t index) {
   Worker& worker = node_->worker(index);
   if (now >= worker.send_deadline(heed))
     core.keep_in_batch([&](const PacketHeader& header) { return worker.may_leave_late(now, header, heed); });
+  if (processor() != nullptr) processor()->count_forwarded(core.batch_size());
   core.send_batch();
 }
 

@@ -194,6 +194,11 @@ void Simulation::sample_slice_traffic() {
 
 void Simulation::collect_costs() {
   for (const Process* server : fleet_.servers()) outcome_.servers.push_back(server->costs);
+  for (const ServerProcess* server : fleet_.servers()) {
+    if (server->node() != nullptr)
+      outcome_.leases_lost += server->node()->status(server->now()).counters.leases_lost;
+  }
+  outcome_.unread_packets = world_.unread_packets;
   for (const Process* allocator : fleet_.allocators()) outcome_.allocators.push_back(allocator->costs);
 }
 

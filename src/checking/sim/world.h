@@ -23,7 +23,8 @@ struct CodeTime {
   Duration step{};        // For each message received, timer and batch of packets.
   Duration message{};     // For the system call and authentication of each, sent or received.
   Duration slice_byte{};  // For each byte of a slice message, in place of the work on its entries.
-  Duration packet{};
+  Duration packet{};      // For each that is read,
+  Duration forwarding{};  // and for each that is sent.
 
   // Adds this many times what the code really takes here. No run then repeats exactly.
   double slowdown = 0;
@@ -65,6 +66,10 @@ struct Conditions {
 
   // Servers know how long each packet lay unread, as relays do. Attached servers and the library do not.
   bool knows_arrivals = false;
+
+  // A server's socket drops packets while its oldest has lain there for this long, as that of a late relay
+  // does.
+  Duration longest_unread = kForever;
 
   // From the start of traffic, an allocator's network carries at most so many messages a second each way.
   // With 0, there is no limit.
@@ -155,6 +160,7 @@ class World {
   audit::History history;
   std::vector<audit::PacketRecord> packets;
   std::uint64_t marked_packets = 0;
+  std::uint64_t unread_packets = 0;  // That full sockets have dropped.
 
   SliceTraffic slice_traffic;
 
