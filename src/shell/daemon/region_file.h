@@ -27,6 +27,12 @@ struct RegionFile {
     std::string admin;
     std::string zone;
   };
+  // A bump in the wire. The ports are spelled as for DPDK, and are empty on other servers.
+  struct Wire {
+    std::string outside;
+    std::string members;
+    std::vector<unsigned> cores;  // One for each thread, or none if Linux places them.
+  };
   struct Server {
     NodeId id;
     std::string control;
@@ -43,12 +49,15 @@ struct RegionFile {
     // needs no tunnel, and under half of a relay's CPU. None by default, as it needs privileges and stops the
     // machine's forwarding when it dies. Set it on a Linux router. See journal/kernel-path.md.
     PortList ports;
+    bool has_standby = false;
     std::string zone;
 
     // The devices between which it forwards in the driver, for a fraction of the CPU (journal/xdp.md). None
     // by default, as it has been tried only on veth, and stands aside for any firewall, NAT or shaper. Set it
     // on a machine that does nothing but route.
     std::vector<std::string> xdp;
+
+    Wire wire;
   };
 
   std::filesystem::path path;  // Its own, if it was read from one.
