@@ -110,6 +110,7 @@ RegionFile::Server read_attached_server(const json& entry, const Fields& node, N
       node.refuse(name, fmt::format("it is for relays, and this server has `{}`", ports.setting()));
   }
   server.threads = node.number("threads", 0, 1, RegionFile::kMostAttachedThreads);
+  server.has_standby = !entry.contains("standby") || node.flag("standby");
   ports.entries = read_devices(node, ports.setting(), /*takes_patterns=*/true);
   server.zone = node.zone();
   if (ports.entries.empty()) node.refuse(ports.setting(), "at least one device is needed");
@@ -139,12 +140,14 @@ void read_nodes(const Fields& top, RegionFile& file) {
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
                       {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads",
-                       "inner_mtu", "attach", "uplinks", "xdp", "zone"});
+                       "inner_mtu", "attach", "uplinks", "xdp", "standby", "zone"});
     if (entry.contains("attach") || entry.contains("uplinks")) {
       file.servers.push_back(read_attached_server(entry, node, node.id(Role::kServer, taken)));
       continue;
     }
-    if (entry.contains("xdp")) node.refuse("xdp", "it is for a server that has `attach` or `uplinks`");
+    for (const char* const name : {"xdp", "standby"}) {
+      if (entry.contains(name)) node.refuse(name, "it is for a server that has `attach` or `uplinks`");
+    }
     file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),
