@@ -4,23 +4,16 @@
 #include <cstdint>
 
 #include "base/published.h"
-#include "base/within.h"
+#include "datapath/ranking.h"
 #include "policy/address_list.h"
 
 namespace tidegate {
-
-// A chance in 65,535ths.
-inline constexpr std::uint32_t kCertain = 65'535;
-
-[[nodiscard]] inline std::uint16_t to_chance(float chance) {
-  return static_cast<std::uint16_t>(within(chance, 0, 1) * kCertain);
-}
 
 // Tells the cores that serve lanes each address's chance that a packet is within its fair rate. Only the
 // control thread writes it. It starts as zero bytes, and the kernel's program compiles find().
 class AddressChances {
  public:
-  static constexpr std::uint32_t kUnknown = kCertain + 1;
+  static constexpr Chance kUnknown = kCertain + 1;
 
   using Word = Published<std::uint64_t>;  // An address's name and its chance, or 0.
 
@@ -29,22 +22,20 @@ class AddressChances {
     std::array<Word, 8> words;
   };
 
-  [[nodiscard]] std::uint32_t find(CapId cap, MemberKey key) const {
+  [[nodiscard]] Chance find(CapId cap, MemberKey key) const {
     const std::uint64_t hash = hash_of(cap, key);
-    std::uint32_t chance = kUnknown;
     for (const Word& word : sets_[hash >> kSetShift].words) {
-      if (const std::uint64_t entry = word.get(); entry >> kChanceBits == name_of(hash))
-        chance = entry & kCertain;
+      if (const std::uint64_t rest = word.get() ^ hash << kNameShift; rest <= kCertain) return rest;
     }
-    return chance;
+    return kUnknown;
   }
 
   // Does nothing if all the places for the address are taken.
-  void set(CapId cap, MemberKey key, std::uint32_t chance) {
+  void set(CapId cap, MemberKey key, Chance chance) {
     const std::uint64_t hash = hash_of(cap, key);
     Word* word = find_word(hash, name_of(hash));
     if (word == nullptr) word = find_word(hash, 0);
-    if (word != nullptr) word->update(name_of(hash) << kChanceBits | chance);
+    if (word != nullptr) word->update(name_of(hash) << kNameShift | chance);
   }
 
   void erase(CapId cap, MemberKey key) {
@@ -53,7 +44,7 @@ class AddressChances {
   }
 
  private:
-  static constexpr unsigned kChanceBits = 16;
+  static constexpr unsigned kNameShift = kChanceBits + 1;
   static constexpr unsigned kSetShift = 49;
 
   [[nodiscard]] static constexpr std::uint64_t hash_of(CapId cap, MemberKey key) {
@@ -62,12 +53,12 @@ class AddressChances {
 
   // Keys are odd, so it is never 0.
   [[nodiscard]] static constexpr std::uint64_t name_of(std::uint64_t hash) {
-    return hash << kChanceBits >> kChanceBits;
+    return hash << kNameShift >> kNameShift;
   }
 
   [[nodiscard]] Word* find_word(std::uint64_t hash, std::uint64_t name) {
     for (Word& word : sets_[hash >> kSetShift].words) {
-      if (word.get() >> kChanceBits == name) return &word;
+      if (word.get() >> kNameShift == name) return &word;
     }
     return nullptr;
   }

@@ -66,6 +66,9 @@ class AddressShares {
   [[nodiscard]] double guaranteed_rate() const { return guaranteed_.here; }
 
   [[nodiscard]] bool has_minimum(MemberKey key) const;
+  [[nodiscard]] bool has_minimums() const {
+    return has_minimum_in_use() || (room_.minimums != nullptr && room_.minimums->find(cap_) != nullptr);
+  }
   [[nodiscard]] bool has_minimum_in_use() const { return is_divided() && now_ < guaranteed_at_ + kWindow; }
 
   // For an address of which the owner has said nothing yet.

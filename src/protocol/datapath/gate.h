@@ -19,12 +19,15 @@ namespace tidegate {
 struct LaneState {
   float packet_bytes = tuning::kFullPacket;  // The mean, lately.
   bool shallow = false;
+  bool is_small = false;  // It is shallow only to relieve the server: see Lanes::is_strained().
+  bool screens = false;   // There is no lane, and cores thin a flood.
   bool retry_due = false;
   DropCause cause = DropCause::kSliceLag;  // Of the drops that have not been gathered yet.
   Instant closed_at = kLongAgo;
   Instant used_at = kLongAgo;       // When workers were last found to have counted something.
   Instant tried_at = kLongAgo;      // To open it.
   Instant unsettled_at = kLongAgo;  // When the slice was last less than all of this server's part.
+  Instant had_jumbo_at = kLongAgo;
 
   // Of a shallow lane.
   Instant checked_at = kLongAgo;
@@ -33,6 +36,10 @@ struct LaneState {
   float stalls = 0;  // Checks that found it idle and dropping, in about the last second.
   Instant too_shallow_at = kLongAgo;
   Duration too_shallow{};  // Its depth then.
+
+  void note_length(Instant now, std::uint32_t length) {
+    if (length > tuning::kFullPacket) had_jumbo_at = now;
+  }
 };
 
 // All that a server knows of one cap that has traffic, or terms of its own.
@@ -75,6 +82,7 @@ struct Gate {
   Instant asked_at = kLongAgo;
   Instant tokens_paid_by = kLongAgo;
   Instant joined_at = kLongAgo;             // When a packet last paid another cap too.
+  Instant met_full_at = kLongAgo;           // One that was full.
   Instant whole_cap_busy_until = kLongAgo;  // If it had to send all that this server is offered.
 
   // Since usage was last collected.

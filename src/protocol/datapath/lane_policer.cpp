@@ -28,13 +28,10 @@ LanePolicer::LanePolicer(Lanes& lanes, const AddressTable& addresses, std::uint6
 inline LanePolicer::Route LanePolicer::route_of(const Charge& charge) const {
   Route route;
   for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
-    GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
-    for (std::size_t level = 0; slot != kNoGroup && level < kMostCaps / 2; ++level) {
-      const CapId cap = cap_id(slot, direction);
-      const LaneTerms& terms = lanes_.terms(cap);
-      route.stops[route.size++] = Stop::at(cap, terms);
-      slot = terms.parent.get();
-    }
+    const GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
+    walk_chain(slot, direction, [&](CapId cap, std::size_t) {
+      return (route.stops[route.size++] = Stop::at(cap, lanes_.terms(cap))).terms->parent.get();
+    });
   }
   return route;
 }
@@ -96,6 +93,11 @@ inline void LanePolicer::note_drop(auto& route, const Stop& refuser, std::uint32
   }
   Route route = route_of(charge);
   return rules().police(now, header, route);
+}
+
+bool LanePolicer::screen(Instant now, PacketHeader& header, const Charge& charge) {
+  Route route = route_of(charge);
+  return !header.goes_first && rules().screen(now, header, route);
 }
 
 bool LanePolicer::has_lanes(const Charge& charge) const {

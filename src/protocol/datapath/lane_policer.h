@@ -43,6 +43,9 @@ class LanePolicer {
   void prefetch(CapId cap) const;
   [[nodiscard]] Ruling police(Instant now, const PacketHeader& header, const Charge& charge);
 
+  // For a packet that is about to be held: see LaneRules.
+  [[nodiscard]] bool screen(Instant now, PacketHeader& header, const Charge& charge);
+
   [[nodiscard]] bool has_lanes(const Charge& charge) const;
   [[nodiscard]] bool is_enforced(const Charge& charge) const;
   [[nodiscard]] bool meets_lane(const Charge& charge, std::uint8_t flags) const;  // Enforced, with them all.
@@ -89,6 +92,8 @@ class LanePolicer {
 
     [[nodiscard]] Stop* begin() { return stops.data(); }
     [[nodiscard]] Stop* end() { return stops.data() + size; }
+    [[nodiscard]] const Stop* begin() const { return stops.data(); }
+    [[nodiscard]] const Stop* end() const { return stops.data() + size; }
   };
 
   [[nodiscard]] Route route_of(const Charge& charge) const;

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <utility>
 
+#include "datapath/cap_chain.h"
 #include "datapath/lane_terms.h"
 #include "enforce/bucket.h"
 #include "packet/header.h"
@@ -30,19 +31,16 @@ struct LaneNotes {
   Instant drained_at;          // When the bucket would be empty, as last seen.
 };
 
-// One of the caps that a packet must pass. Together they are its *route*. Without initialisers, as a route is
-// made for each packet.
-struct LaneStop {
-  CapId cap;
+// One of the caps that a packet must pass.
+struct LaneStop : Standing {
   const LaneTerms* terms;
+  MemberKey key;  // 0 unless its address has been looked up.
   std::uint8_t flags;
-  MemberKey key;
-  std::uint32_t chance;
   bool refuses;
   bool is_newcomer;
 
   [[nodiscard]] static LaneStop at(CapId cap, const LaneTerms& terms) {
-    return {cap, &terms, terms.flags.get(), 0, kCertain, false, false};
+    return {{cap, kCertain, kCertain, false, false}, &terms, 0, terms.flags.get(), false, false};
   }
   [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
 };
@@ -101,27 +99,34 @@ class LaneRules {
     return ruling;
   }
 
-  // Gives each full stop its key and its chance.
-  [[nodiscard]] Priority classify(const PacketHeader& header, auto& route) {
-    std::uint32_t chance = kCertain;
+  // Thins a flood at a full cap that has no lane, before it is held. Returns whether it drops the packet, and
+  // otherwise notes in the header how many the packet stands for.
+  [[nodiscard]] bool screen(Instant now, PacketHeader& header, auto& route) {
     for (auto& stop : route) {
-      if (!stop.is(LaneTerms::kFull)) continue;
-      stop.key =
-          core_.member_key(direction_of(stop.cap) == Direction::kEgress ? header.source : header.destination);
-      stop.chance = core_.chances().find(stop.cap, stop.key);
-      stop.is_newcomer = stop.chance == AddressChances::kUnknown;
-      if (stop.is_newcomer) stop.chance = stop.terms->newcomers_chance.get();
-      chance = std::min(chance, stop.chance);
+      if (!stop.terms->screens.get()) continue;
+      look_up(header, stop);
+      const std::uint8_t halvings = std::max(header.halvings, halvings_for(stop.chance));
+      const unsigned more = halvings - std::exchange(header.halvings, halvings);
+      if (roll() < kCertain >> more) return false;
+      stop.refuses = true;
+      // The packets that are left tell the other caps.
+      for (auto& other : route) other.flags |= &other == &stop ? 0 : LaneTerms::kUncapped;
+      book(now, route, header, Verdict::kDrop);
+      return true;
     }
-    if (chance == kCertain) return Priority::kLight;
-    return roll() < chance ? Priority::kFair : Priority::kExcess;
+    return false;
   }
 
-  // As in the Policer, only one cap counts a drop, and a packet is demand at each cap as far as the others
-  // are likely to pass it.
+  [[nodiscard]] Priority classify(const PacketHeader& header, auto& route) {
+    for (auto& stop : route) {
+      if (stop.is(LaneTerms::kFull)) look_up(header, stop);
+    }
+    return rank(route, roll());
+  }
+
+  // As in the Policer, only one cap counts a drop.
   void book(Instant now, auto& route, const PacketHeader& header, Verdict verdict) {
     const std::uint32_t length = header.length;
-    constexpr auto kSurePercent = static_cast<std::uint64_t>(100 * tuning::kFairPart * kCertain);
     bool counted = false;
     for (const auto& stop : route) {
       if (stop.is(LaneTerms::kUncapped)) continue;
@@ -139,11 +144,8 @@ class LaneRules {
         if (!shadow) core_.note_drop(route, stop, length);
       }
 
-      std::uint32_t chance = kCertain;
-      for (const auto& other : route) chance = &other == &stop ? chance : std::min(chance, other.chance);
-      const std::uint64_t percent = std::uint64_t{100} * chance;
-      const std::uint64_t demand = percent >= kSurePercent ? length : percent * length / kSurePercent;
-      if (stop.is(LaneTerms::kFull)) core_.sample(now, stop, length, demand, pays);
+      const std::uint64_t demand = std::uint64_t{length} * weight_at(route, stop) >> kChanceBits;
+      if (stop.is_full) core_.sample(now, stop, length, demand, pays);
       notes.other_demand += static_cast<std::int64_t>(demand);
       notes.other_demand -= pays ? length : 0;
       report(now, stop, header);
@@ -176,16 +178,16 @@ class LaneRules {
   // Samples each address about as often, however busy it is: its dropped packets only by their chance. A new
   // address is told of at once.
   void sample(Instant now, const auto& stop, std::uint32_t length, std::uint64_t demand, bool has_passed) {
-    constexpr std::uint64_t kRarest = 64;
-    const std::uint64_t rate = has_passed ? kCertain + 1 : std::max<std::uint64_t>(stop.chance, kRarest);
-    std::uint64_t bytes = std::uint64_t{stop.terms->sample_bytes.get()} << 16U;
-    if (std::uint64_t{roll(32)} * (bytes >> 16U) >> 16U >= length * rate) {
+    constexpr Chance kRarest = kCertain / 1024;
+    const std::uint64_t rate = has_passed ? kCertain : std::max(stop.chance, kRarest);
+    std::uint64_t bytes = stop.terms->sample_bytes.get();
+    if (roll(32) * bytes >> (32 - kChanceBits) >= length * rate) {
       if (!stop.is_newcomer) return;
       const std::int64_t slot = core_.report_slot();
       if (std::exchange(core_.notes(stop).newcomer_slot, slot) == slot) return;
       bytes = 0;
     }
-    bytes = std::max<std::uint64_t>(length, bytes / rate);
+    bytes = std::max<std::uint64_t>(length, (bytes << kChanceBits) / rate);
     std::ignore =
         core_.try_report({now, static_cast<std::int64_t>(bytes * demand / std::max(1U, length)), stop.cap,
                           length, stop.key, static_cast<std::uint32_t>(has_passed ? bytes : 0)});
@@ -205,11 +207,19 @@ class LaneRules {
     return false;
   }
 
-  // So many random bits, by Knuth's linear congruential generator.
-  [[nodiscard]] std::uint32_t roll(unsigned bits = 16) {
-    std::uint64_t& random = core_.random();
-    random = random * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
-    return random >> (64 - bits);
+  // For a full cap.
+  void look_up(const PacketHeader& header, auto& stop) {
+    stop.key =
+        core_.member_key(direction_of(stop.cap) == Direction::kEgress ? header.source : header.destination);
+    stop.chance = core_.chances().find(stop.cap, stop.key);
+    stop.is_newcomer = stop.chance == AddressChances::kUnknown;
+    if (stop.is_newcomer) stop.chance = stop.terms->newcomers_chance.get();
+    stop.passing = passing_of(stop.chance);
+    stop.is_full = stop.is_thinning = true;
+  }
+
+  [[nodiscard]] std::uint32_t roll(unsigned bits = kChanceBits) {
+    return tidegate::roll(core_.random(), bits);
   }
 
   // Makes sure of the credit for a packet that fits.
@@ -228,7 +238,7 @@ class LaneRules {
     Duration limit = kDeepestSlowBucket;
     Fit fit = Fit::kRoom;
     if (stop.is(LaneTerms::kFull)) {
-      const Duration eighth{stop.terms->depth.get().count() >> 3U};
+      const Duration eighth{stop.terms->depth_ns.get() >> 3U};
       const Duration backlog = notes.drained_at - now;
       int eighths = precedence.priority == Priority::kLight ? 8 : tuning::kFairEighths;
       if (precedence.priority == Priority::kExcess)

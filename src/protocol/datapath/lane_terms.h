@@ -23,15 +23,17 @@ struct alignas(32) LaneTerms {
   static constexpr std::uint8_t kFromLimits = kUncapped | kShadow | kExempt | kBlocked;
 
   Published<std::uint8_t> flags;
-  Published<bool> repays_backlog;             // See QueuedCaps::has_room().
-  Published<std::uint16_t> newcomers_chance;  // For an address that AddressChances does not know.
+  Published<bool> repays_backlog;      // See QueuedCaps::has_room().
+  Published<bool> screens;             // See LaneRules::screen().
+  Published<Chance> newcomers_chance;  // For an address that AddressChances does not know.
   Published<GroupId> parent;
   Published<std::uint32_t> draw_bytes;    // How much credit to take at once.
   Published<std::uint32_t> report_bytes;  // The least demand that is worth a report.
-  Published<Duration> depth;
+  Published<std::uint32_t> depth_ns;
   Published<float> cap_bytes;             // A second. Only for the kernel: workers ask Lanes::cap_bytes().
   Published<std::uint32_t> sample_bytes;  // Of a full cap, one packet is sampled for so many that pass.
 };
+static_assert(sizeof(LaneTerms) == 32);
 
 // Bytes that one worker has seen offered to a cap, and the length of the packet that ended them. With a
 // key it is a sample instead, which stands for so many bytes of that address, and is not counted as demand.

@@ -37,11 +37,13 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
   return gate.demand.rate() / gate.lane.packet_bytes;
 }
 
-// The depth at which a light address's jumbo packet fits above the excess packets. Small packets say nothing
-// of the next one's length.
-[[nodiscard]] Duration jumbo_depth(const Gate& gate) {
-  const double seconds = tuning::kFullLaneBytes / std::max(tuning::kFullLaneBytes, rate_of(gate));
-  return std::min(from_seconds(seconds), kDeepestBucket);
+// The depth at which a light address's long packet fits above the excess packets. Short packets say little
+// of the next one's length, but a small lane cannot afford to expect a jumbo.
+[[nodiscard]] Duration packet_depth(Instant now, const Gate& gate, bool is_small) {
+  const bool expects_jumbo = !is_small || now < gate.lane.had_jumbo_at + tuning::kStallMemory;
+  const double bytes = expects_jumbo ? tuning::kFullLaneBytes : 3 * tuning::kFullPacket;
+  const Duration depth = from_seconds(bytes / std::max(bytes, rate_of(gate)));
+  return is_small ? depth : std::min(depth, kDeepestBucket);
 }
 
 // The depth at which a slice that is offered more than its rate hardly ever idles.
@@ -53,8 +55,21 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
                   from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kSliceBurst / 2);
 }
 
-[[nodiscard]] Duration shallow_depth(const Gate& gate) {
-  return std::max(std::min(busy_depth(gate), tuning::kDeepestFullLane), jumbo_depth(gate));
+[[nodiscard]] Duration deepest_shallow(bool is_small) {
+  return is_small ? kDeepestBucket : tuning::kDeepestFullLane;
+}
+
+[[nodiscard]] bool fits_shallow(Instant now, const Gate& gate, bool is_small) {
+  return std::max(busy_depth(gate), packet_depth(now, gate, is_small)) <= deepest_shallow(is_small);
+}
+
+[[nodiscard]] bool is_dense(Instant now, const Gate& gate) {
+  return packets_per_second(gate) > tuning::kDensePackets && fits_shallow(now, gate, /*is_small=*/false);
+}
+
+[[nodiscard]] Duration shallow_depth(Instant now, const Gate& gate) {
+  return std::max(std::min(busy_depth(gate), deepest_shallow(gate.lane.is_small)),
+                  packet_depth(now, gate, gate.lane.is_small));
 }
 
 [[nodiscard]] Duration roomy_depth(const Gate& gate) {
@@ -175,7 +190,7 @@ void Lanes::overflow(Instant now, CapId cap) {
   if (gate == nullptr || !gate->allowance.is_lent() || (terms_[cap].flags.get() & LaneTerms::kDrops) != 0)
     return;
   close(now, *gate);
-  publish(*gate);
+  publish(now, *gate);
 }
 
 void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
@@ -250,6 +265,21 @@ void Lanes::note_behind(Instant at) {
   if (at >= behind_since_ + kWindow) overrun_at_ = at;
 }
 
+void Lanes::count_held(Instant now, double packets) {
+  if (options_.kernel == nullptr) return;
+  strained_until_ = std::min(std::max(strained_until_, now) + from_seconds(packets / tuning::kDensePackets),
+                             now + tuning::kOverloadMemory);
+}
+
+// Whether held packets cost so much that the gate's are worth a lane, which loses its depth from each second.
+// On a router each goes through a TAP, so all caps together count as one dense flow does.
+bool Lanes::is_strained(Instant now, const Gate& gate) const {
+  const bool is_open = gate.allowance.is_lent() && gate.lane.is_small;
+  return (is_pressed() || strained_until_ > now + (is_open ? 0s : tuning::kLaneRest)) && gate.fairness.full &&
+         packets_per_second(gate) > tuning::kDenseArrivals * (is_open ? tuning::kStillDense : 1) &&
+         !gate.joint.is_in_use(now);
+}
+
 // Whether nothing but its slice is coming for an overloaded flow, and it is dense enough to need no queue.
 bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
   if ((gate.tcp.is_mostly_tcp() || has_minimum_in_use(gate)) &&
@@ -257,13 +287,27 @@ bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
     return false;
   const bool has_spare = gate.demand.rate() < rate_of(gate) && !rests_on_minimums(gates_, gate);
   if (gates_.has_pool(gate) ? !gate.slice_is_all : has_spare) return false;
-  if (gate.allowance.is_lent() && gate.lane.shallow)
-    return packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
+  if (gate.allowance.is_lent() && gate.lane.shallow) {
+    return gate.lane.is_small ? is_strained(now, gate)
+                              : packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
+  }
   // Until then, packets may be waiting long for tokens.
   const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
                     now >= gate.lane.too_shallow_at + tuning::kStallMemory;
-  return calm && packets_per_second(gate) > tuning::kDensePackets &&
-         std::max(busy_depth(gate), jumbo_depth(gate)) <= tuning::kDeepestFullLane;
+  return calm &&
+         (is_dense(now, gate) || (is_strained(now, gate) && fits_shallow(now, gate, /*is_small=*/true)));
+}
+
+// Only where the owner's advice is fresh, and no other full cap thins the same packets. Minimums and a
+// slice that could take what is left need every packet.
+bool Lanes::wants_screen(Instant now, const Gate& gate) const {
+  const Chance chance = to_chance(gate.fairness.chance);
+  const double least_packets = (gate.lane.screens ? tuning::kStillDense : 1) / to_seconds(tuning::kTrainSpan);
+  return gate.fairness.full && !gate.allowance.is_lent() && packets_per_second(gate) > least_packets &&
+         gate.demand.rate() > 2 * rate_of(gate) * (1U << halvings_for(chance)) && halvings_for(chance) > 0 &&
+         allows_tokens(gates_.state()) && gate.fairness_version != kStaleFairness &&
+         now > gate.met_full_at + tuning::kFullMemory && !gates_.limits(group_of(gate.cap)).shadow &&
+         gate.addresses != nullptr && !gate.addresses->has_minimums();
 }
 
 bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
@@ -315,7 +359,7 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
 void Lanes::check_depth(Instant now, Gate& gate) {
   LaneState& lane = gate.lane;
   const Bucket& bucket = buckets_[gate.cap];
-  if (bucket.depth() < tuning::kStillDense * jumbo_depth(gate)) return close(now, gate);
+  if (bucket.depth() < tuning::kStillDense * packet_depth(now, gate, lane.is_small)) return close(now, gate);
   if (now < lane.checked_at + tuning::kDepthCheck) return;
   const Instant since = std::exchange(lane.checked_at, now);
   const Duration idle = bucket.idle();
@@ -325,12 +369,15 @@ void Lanes::check_depth(Instant now, Gate& gate) {
                                    std::max(1.0, rate_of(gate)));
   const double elapsed = to_seconds(std::min<Duration>(now - since, kWindow));
   const bool stalled = since != kLongAgo && lost >= tuning::kHarmlessHole * elapsed;
-  lane.stalls = static_cast<float>(lane.stalls * (1 - elapsed / to_seconds(kWindow)) + (stalled ? 1 : 0));
-  const bool queue_is_cheap = !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
-  if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) || bucket.depth() == kDeepestBucket) {
+  const double stall = lane.is_small ? std::min(1.0, lost / to_seconds(2 * bucket.depth())) : 1;
+  lane.stalls = static_cast<float>(lane.stalls * (1 - elapsed / to_seconds(kWindow)) + (stalled ? stall : 0));
+  const bool queue_is_cheap =
+      !lane.is_small && !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
+  if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) ||
+      (bucket.depth() == kDeepestBucket && !lane.is_small)) {
     const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kLaneRest,
                                                          lane.too_shallow_at + tuning::kStallMemory);
-    if (calm && shallow_depth(gate) < tuning::kStillDense * bucket.depth()) close(now, gate);
+    if (calm && shallow_depth(now, gate) < tuning::kStillDense * bucket.depth()) close(now, gate);
     return;
   }
   lane.too_shallow_at = now;
@@ -360,9 +407,10 @@ void Lanes::review(Instant now, Gate& gate) {
   if (!allowance.is_lent() && wanted && !is_shed && !allowance.price().is_void() &&
       allowance.meter().share() > 0) {
     gate.lane.shallow = shallow;
+    gate.lane.is_small = shallow && !is_flood(gate) && !is_dense(now, gate);
     open(now, gate);
   }
-  publish(gate);
+  publish(now, gate);
 }
 
 void Lanes::prefetch(CapId cap) const {
@@ -372,7 +420,7 @@ void Lanes::prefetch(CapId cap) const {
 }
 
 void Lanes::open(Instant now, Gate& gate) {
-  Duration depth = gate.lane.shallow ? shallow_depth(gate) : roomy_depth(gate);
+  Duration depth = gate.lane.shallow ? shallow_depth(now, gate) : roomy_depth(gate);
   if (now < gate.lane.too_shallow_at + tuning::kStallMemory)
     depth = std::clamp(3 * gate.lane.too_shallow, depth, kDeepestBucket);
   gate.lane.checked_at = kLongAgo;
@@ -399,7 +447,7 @@ void Lanes::close(Instant now, Gate& gate) {
   gate.lane.closed_at = now;
 }
 
-void Lanes::publish(const Gate& gate) {
+void Lanes::publish(Instant now, Gate& gate) {
   LaneTerms& terms = terms_[gate.cap];
   std::uint8_t flags = terms.flags.get() & LaneTerms::kFromLimits;
   flags |= gate.fairness != Fairness{} ? LaneTerms::kBusy : 0;
@@ -409,7 +457,19 @@ void Lanes::publish(const Gate& gate) {
   queues_[gate.cap].update(!queues    ? LaneQueue::kNone
                            : has_more ? LaneQueue::kThenDefer
                                       : LaneQueue::kThenDrop);
-  if (!gate.allowance.is_lent()) return terms.flags.update(flags);
+  // Powers of two, so that the workers' copies of the terms seldom go stale.
+  const auto rounded = [](double bytes) {
+    return std::bit_floor(static_cast<std::uint32_t>(std::min(bytes, 0x1p30)));
+  };
+  gate.lane.screens = wants_screen(now, gate);
+  if (gate.lane.screens || gate.allowance.is_lent()) {
+    terms.sample_bytes.update(rounded(sample_bytes(gate)));
+    terms.newcomers_chance.update(
+        to_chance(gate.addresses == nullptr ? 1 : gate.addresses->newcomers_chance()));
+  }
+  terms.screens.update(gate.lane.screens);
+  if (!gate.allowance.is_lent())
+    return terms.flags.update(flags | (gate.lane.screens ? LaneTerms::kWatched : 0));
 
   const double rate = rate_of(gate);
   const double demand = gate.demand.rate();
@@ -422,10 +482,6 @@ void Lanes::publish(const Gate& gate) {
                      rate * to_seconds(kDeepestBucket) > tuning::kSmallestLaneBytes;
   flags |= watched && !quiet ? LaneTerms::kWatched : 0;
 
-  // Powers of two, so that the workers' copies of the terms seldom go stale.
-  const auto rounded = [](double bytes) {
-    return std::bit_floor(static_cast<std::uint32_t>(std::min(bytes, 0x1p30)));
-  };
   const Duration depth = buckets_[gate.cap].depth();
   const double report = watched && !quiet
                             ? std::min(demand * to_seconds(tuning::kLaneReport), tuning::kDrawBytes)
@@ -438,10 +494,7 @@ void Lanes::publish(const Gate& gate) {
       rounded(std::min(idle_limit, std::max(report, demand * to_seconds(tuning::kLongestDraw))));
   terms.draw_bytes.update(
       static_cast<std::uint32_t>(std::min(draw, bucket / (tuning::kQuietCreditParts * workers))));
-  terms.depth.update(depth);
-  terms.sample_bytes.update(rounded(sample_bytes(gate)));
-  terms.newcomers_chance.update(gate.addresses == nullptr ? kCertain
-                                                          : to_chance(gate.addresses->newcomers_chance()));
+  terms.depth_ns.update(depth.count());
   terms.flags.update(flags);
 }
 
@@ -454,7 +507,7 @@ bool Lanes::lets_go(Instant now, Gate& gate, bool at_once) {
   }
   if (gate.allowance.is_lent() && (at_once || is_long_idle(now, gate))) {
     close(now, gate);
-    publish(gate);
+    publish(now, gate);
   }
   return true;
 }

@@ -15,7 +15,7 @@ namespace tidegate {
 // A slice with room gets a deep bucket, and loses it when that overflows. A dense flow of a full cap gets a
 // shallow one, since depth costs rate, and workers drop what overflows. A thin slice gets a slow
 // bucket if it has plenty of room, and otherwise none. Fast TCP keeps a deep bucket whatever its load, and
-// what overflows waits at the workers.
+// what overflows waits at the workers. A small full cap gives up its queue while the server is strained.
 class Lanes {
  public:
   struct Options {
@@ -69,6 +69,9 @@ class Lanes {
   void note_behind(Instant at);  // One was behind then, which counts only if it lasts.
   [[nodiscard]] bool is_pressed() const { return polled_at_ < pressed_at_ + tuning::kOverloadMemory; }
 
+  // So many packets have come to the control thread, or would have but for a small lane.
+  void count_held(Instant now, double packets);
+
   // ---- For the GateTable
 
   void set_limits(Instant now, GroupId group, const GroupLimits& before);
@@ -103,7 +106,9 @@ class Lanes {
   [[nodiscard]] bool is_fast_tcp(const Gate& gate) const;
   [[nodiscard]] Instant queued_until(CapId cap) const;
   [[nodiscard]] Duration follow_queue(Instant now, Gate& gate, double bytes) const;
+  [[nodiscard]] bool is_strained(Instant now, const Gate& gate) const;
   [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;
+  [[nodiscard]] bool wants_screen(Instant now, const Gate& gate) const;
   [[nodiscard]] Duration slow_depth(const Gate& gate) const;
   [[nodiscard]] bool has_slow_room(const Gate& gate) const;
   [[nodiscard]] bool has_room(Instant now, const Gate& gate) const;
@@ -111,7 +116,7 @@ class Lanes {
   void open(Instant now, Gate& gate);
   void check_depth(Instant now, Gate& gate);
   static void close(Instant now, Gate& gate);
-  void publish(const Gate& gate);
+  void publish(Instant now, Gate& gate);
   void read_arrivals(Instant now);
   void count_sample(Instant now, Gate& gate, const Arrival& sample);
   void take_back_shed(Instant now);
@@ -133,6 +138,7 @@ class Lanes {
 
   Instant polled_at_ = kLongAgo;
   Instant pressed_at_ = kLongAgo;
+  Instant strained_until_ = kLongAgo;
   Instant behind_at_ = kLongAgo;
   Instant behind_since_ = kLongAgo;  // Without a break.
   Instant overrun_at_ = kLongAgo;    // When that had last gone on for longer than a stall would explain.

@@ -5,15 +5,10 @@
 #include <bit>
 
 #include "datapath/ask_rules.h"
+#include "datapath/cap_chain.h"
 
 namespace tidegate {
 namespace {
-
-// From 0 up to 1, by Knuth's linear congruential generator.
-[[nodiscard]] double draw(std::uint64_t& state) {
-  state = state * 6'364'136'223'846'793'005U + 1'442'695'040'888'963'407U;
-  return static_cast<double>(state >> 11U) * 0x1p-53;
-}
 
 // Without a slice, a server hears that a cap is no longer full only when it next asks.
 // A packet within a minimum does ask, and would lose its rank with the advice.
@@ -35,16 +30,6 @@ namespace {
   return gate.fairness.full && std::ranges::any_of(path, [&](const Gate* other) {
            return other->fairness.full && other->shard != gate.shard;
          });
-}
-
-// What a full ceiling passes may be within its full group's fair rate. Other members that are within it too,
-// though far busier, must then not go first.
-[[nodiscard]] bool is_light_past_ceiling(const Path& path, std::span<const Odds> odds,
-                                         std::size_t strictest) {
-  const std::size_t group = strictest + 1;
-  if (group == path.size || direction_of(path[group].cap) != direction_of(path[strictest].cap)) return false;
-  return path[group].fairness.is_thinning() && path[strictest].fairness.full && odds[strictest].chance < 1 &&
-         std::ranges::count_if(odds.first(path.size), [](const Odds& each) { return each.chance < 1; }) == 1;
 }
 
 // Returns whether the packet is within a minimum at any of its caps.
@@ -122,13 +107,12 @@ void Policer::offer_to_shadow_caps(Instant now, const PacketHeader& header, cons
 Path Policer::path_of(Instant now, QueueKey key) {
   Path path;
   for (const Direction direction : {Direction::kEgress, Direction::kIngress}) {
-    GroupId slot = direction == Direction::kEgress ? key.source : key.destination;
+    const GroupId slot = direction == Direction::kEgress ? key.source : key.destination;
     if (gates_.limits(slot).shadow != key.is_shadow) continue;
-    for (std::size_t depth = 0; slot != kNoGroup && depth < kMostCaps / 2;
-         ++depth, slot = gates_.limits(slot).parent) {
-      const CapId cap = cap_id(slot, direction);
+    walk_chain(slot, direction, [&](CapId cap, std::size_t) {
       if (gates_.rate_of(cap) != kUnlimited) path.gates[path.size++] = &gates_.open(now, cap);
-    }
+      return gates_.limits(group_of(cap)).parent;
+    });
   }
   return path;
 }
@@ -159,7 +143,7 @@ Decision Policer::offer(Instant now, QueueKey key, const Path& path, const Packe
     }
     if (has_old_advice(now, *gate, packet)) gates_.advise(now, {.cap = gate->cap});
   }
-  const double excess = classify(now, path, packet);
+  const double excess = classify(now, path, packet, header.halvings);
   const Queue* const queue = path[0].held_bytes > 0 ? queues_.find(key) : nullptr;
   const Duration held_up = queue != nullptr && queue->unplaced > 0 ? answer_time(path, kAllPlaces) : 0s;
   const PathMask refusers = choose_payers(now, path, packet, excess, held_up);
@@ -222,57 +206,66 @@ bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration
   return fit != Fit::kNoRoom;
 }
 
-// Gives the packet its priority, and counts it as demand at each cap as far as the others are likely to pass
-// it. Returns its rank among its address's packets, in fair parts: above 1 it is excess.
-double Policer::classify(Instant now, const Path& path, Packet& packet) {
+// Gives the packet its priority, and counts it as demand. Returns its rank among its address's packets, in
+// fair parts: above 1 it is excess.
+double Policer::classify(Instant now, const Path& path, Packet& packet, std::uint8_t halvings) {
   std::array<Odds, kMostCaps> odds;
-  Odds least;
-  bool is_thinned = false;
+  std::array<Standing, kMostCaps> standings;
+  const std::span route(standings.data(), path.size);
+  Chance least = kCertain;
+  Chance least_passing = kCertain;
   for (std::size_t i = 0; i < path.size; ++i) {
-    path[i].last_key = packet.key_at(path[i]);
-    odds[i] = gates_.odds(now, path[i], path[i].last_key);
-    if (path[i].fairness.full && odds[i].chance < least.chance) packet.strictest = i;
-    least = {std::min(least.passing, odds[i].passing), std::min(least.chance, odds[i].chance)};
-    packet.precedence.is_overdrawn |= odds[i].is_overdrawn;
-    is_thinned |= path[i].fairness.is_thinning();
-  }
-  for (std::size_t i = 0; i < path.size; ++i) {
-    double passing = 1;
-    bool is_joint = false;
     Gate& gate = path[i];
-    for (std::size_t other = 0; other < path.size; ++other) {
-      if (other == i) continue;
-      passing = std::min<double>(passing, odds[other].passing);
-      if (!path[other].fairness.full || direction_of(path[other].cap) == direction_of(gate.cap)) continue;
-      is_joint = true;
-      if (path[other].allowance.slice() == 0) gate.joint.note_pooled(now);
-    }
-    // What workers send on a lent slice is not seen here.
-    if (is_joint && !gate.allowance.is_lent()) passing = gate.joint.follow(now, passing, gate.demand.lump());
-    if (path.size > 1) gate.joined_at = now;
-    packet.weights[i] = static_cast<float>(passing);
-    packet.in_burst |= count_towards_burst(now, gate, passing * packet.length);
-    gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
-    gate.tcp.count(now, packet.length, packet.precedence.is_tcp, gate.shaper);
-    if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, passing * packet.length);
-    gates_.count_demand(now, gate, passing * packet.length, now);
+    gate.last_key = packet.key_at(gate);
+    odds[i] = gates_.odds(now, gate, gate.last_key);
+    route[i] = {gate.cap, after_halvings(to_chance(odds[i].chance), halvings),
+                after_halvings(to_chance(odds[i].passing), halvings), gate.fairness.full,
+                gate.fairness.is_thinning()};
+    if (gate.fairness.full && route[i].chance < least) packet.strictest = i;
+    least = std::min(least, route[i].chance);
+    least_passing = std::min(least_passing, route[i].passing);
+    packet.precedence.is_overdrawn |= odds[i].is_overdrawn;
   }
-  if (packet.precedence.priority == Priority::kGuaranteed) return 0;
-  const double luck = least.chance == 1 ? 0 : draw(random_);
-  if (luck >= least.chance && !packet.goes_first) {
-    packet.precedence.priority = Priority::kExcess;
-  } else if (packet.goes_first || spend_rights(path, odds, packet)) {
-    packet.precedence.priority = Priority::kGuaranteed;
+  for (std::size_t i = 0; i < path.size; ++i)
+    packet.weights[i] = count_demand(now, path, path[i], packet, to_part(weight_at(route, route[i])));
+
+  const Chance luck = least == kCertain ? 0 : roll(random_);
+  Priority& priority = packet.precedence.priority = rank(route, luck);
+  if (packet.goes_first || (priority != Priority::kExcess && spend_rights(path, odds, packet))) {
+    priority = Priority::kGuaranteed;
     return 0;
-  } else if (least.chance == 1 ? is_thinned : is_light_past_ceiling(path, odds, packet.strictest)) {
-    packet.precedence.priority = Priority::kLight;
   }
   if (!packet.precedence.is_favoured() && try_spare(path, packet)) {
-    packet.precedence.priority = Priority::kLight;
+    priority = Priority::kLight;
     return 0;
   }
   // Credit changes whose packets go first, but not how many are worth asking for.
-  return luck / (tuning::kFairPart * least.passing);
+  return luck / (tuning::kFairPart * std::max<Chance>(1, least_passing));
+}
+
+// Returns the weight by which it has counted the packet.
+float Policer::count_demand(Instant now, const Path& path, Gate& gate, Packet& packet, double weight) {
+  bool is_joint = false;
+  for (const Gate* const other : path) {
+    if (other == &gate) continue;
+    gate.joined_at = now;
+    if (!other->fairness.full) continue;
+    gate.met_full_at = now;
+    if (direction_of(other->cap) == direction_of(gate.cap)) continue;
+    is_joint = true;
+    if (other->allowance.slice() == 0) gate.joint.note_pooled(now);
+  }
+  // What workers send on a lent slice is not seen here.
+  if (is_joint && !gate.allowance.is_lent()) weight = gate.joint.follow(now, weight, gate.demand.lump());
+  const double bytes = weight * packet.length;
+  packet.in_burst |= count_towards_burst(now, gate, bytes);
+  gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
+  gate.lane.note_length(now, packet.length);
+  gate.tcp.count(now, packet.length, packet.precedence.is_tcp, gate.shaper);
+  if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, bytes);
+  if (gate.addresses != nullptr && gate.lane.screens) gate.addresses->publish(gate.last_key);
+  gates_.count_demand(now, gate, bytes, now);
+  return static_cast<float>(weight);
 }
 
 Decision Policer::hold(Instant now, QueueKey key, const Path& path, const Packet& packet) {

@@ -106,7 +106,8 @@ class Policer {
                                        Duration held_up);
   [[nodiscard]] Decision refuse(QueueKey key, const Path& path, const Packet& packet, PathMask refusers);
   [[nodiscard]] bool fits_slice(Instant now, const Gate& gate, Packet& packet, Duration held_up) const;
-  [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet);
+  [[nodiscard]] double classify(Instant now, const Path& path, Packet& packet, std::uint8_t halvings);
+  [[nodiscard]] float count_demand(Instant now, const Path& path, Gate& gate, Packet& packet, double weight);
   [[nodiscard]] Decision hold(Instant now, QueueKey key, const Path& path, const Packet& packet);
 
   // ---- Held packets (departures.cpp)

@@ -258,7 +258,8 @@ bool Worker::is_behind_line(Instant now, const PacketHeader& header, const Charg
 }
 
 // A packet whose lanes are open waits here for its line, or a dense flow would never get back to them.
-Decision Worker::hold(Instant now, const PacketHeader& header, const Charge& charge, Overflows overflowed) {
+Decision Worker::hold(Instant now, PacketHeader header, const Charge& charge, Overflows overflowed) {
+  if (policer_.screen(now, header, charge)) return {Verdict::kDrop};
   const HeldLines::Line* const line = header.goes_first ? nullptr : held_.find(charge);
   const bool waits = line == nullptr ? policer_.queue_at(overflowed) != LaneQueue::kNone
                                      : line->first_waiting != HeldLines::kNone || !must_defer(now, *line);

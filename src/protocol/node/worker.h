@@ -186,8 +186,7 @@ class Worker {
   [[nodiscard]] std::optional<Verdict> decide_unknown(const Charge& charge);
   [[nodiscard]] bool take_favour(const PacketHeader& header);
   [[nodiscard]] bool is_behind_line(Instant now, const PacketHeader& header, const Charge& charge);
-  [[nodiscard]] Decision hold(Instant now, const PacketHeader& header, const Charge& charge,
-                              Overflows overflowed);
+  [[nodiscard]] Decision hold(Instant now, PacketHeader header, const Charge& charge, Overflows overflowed);
   void defer(Instant now, Ticket ticket, Overflows overflowed);
   [[nodiscard]] bool must_defer(Instant now, const HeldLines::Line& line) const;
   [[nodiscard]] Decision take_reply(Instant now, const Reply& reply, bool is_prompt);

@@ -114,6 +114,7 @@ void WorkerCoordinator::take_requests(Instant now, OnHold on_hold) {
     lanes_.note_behind(worker->counters_.behind_at.get());
   }
   many_requests_ = backlog >= kManyRequests;
+  lanes_.count_held(now, static_cast<double>(backlog));
   for (std::uint32_t i = 0; i < workers_.size(); ++i) take_requests(now, i, on_hold);
   if (backlog > kPressingRequests && threaded_) lanes_.press(now);
   if (kernel_ != nullptr) {

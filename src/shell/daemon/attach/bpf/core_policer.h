@@ -48,7 +48,7 @@ struct Draw {
 };
 
 struct Sample {
-  std::uint32_t chance;
+  Chance chance;
   std::uint16_t is_newcomer;
   std::uint16_t has_passed;
 };
@@ -115,15 +115,16 @@ class CorePolicer {
   CorePolicer(CoreMemory& core, Instant now, bool may_draw, bool would_be_cut)
       : core_(core), now_(now), may_draw_(may_draw), would_be_cut_(would_be_cut) {}
 
-  // `cap` is of the member's slot. If that is a ceiling, the packet pays its group too.
+  // `cap` is of the member's slot.
   [[nodiscard]] Verdict police(const Frame& frame, CapId cap) {
-    const Stop first = stop_at(cap);
-    if (first.page == nullptr) return Verdict::kHold;
-    const GroupId parent = first.terms->parent.get();
-    if (parent == kNoGroup) return police_along(frame, std::array{first});
-    if (!has_pages(parent)) return Verdict::kHold;
-    const Stop second = stop_at(cap_id(parent, direction_of(cap)));
-    return second.page == nullptr ? Verdict::kHold : police_along(frame, std::array{first, second});
+    return along_chain(cap, [&](auto route) { return police_along(frame, route); });
+  }
+
+  // For a packet that is about to be handed over: see LaneRules. Returns kDrop or kHold.
+  [[nodiscard]] Verdict screen(Frame& frame, CapId cap) {
+    return along_chain(cap, [&](auto route) {
+      return LaneRules(*this).screen(now_, frame.header, route) ? Verdict::kDrop : Verdict::kHold;
+    });
   }
 
   [[nodiscard]] Stop stop_at(CapId cap) {
@@ -203,6 +204,19 @@ class CorePolicer {
   [[nodiscard]] static CapPage::Account& account(const Stop& stop) { return stop.page->account(stop.cap); }
   [[nodiscard]] bool is_recalled(const Stop& stop) {
     return (credit(stop).tag & ~CapPage::Credit::kSetAside) != stop.tag;
+  }
+
+  // The verifier needs a route whose length is known. Returns kHold if a cap has no page.
+  [[nodiscard]] Verdict along_chain(CapId first, const auto& decide) {
+    static_assert(kLongestChain == 2);
+    std::array<Stop, kLongestChain> stops{};
+    std::size_t size = 0;
+    walk_chain(group_of(first), direction_of(first), [&](CapId cap, std::size_t place) {
+      if (place == 0 || has_pages(group_of(cap))) stops[place] = stop_at(cap);
+      size = stops[place].page == nullptr ? 0 : place + 1;
+      return size == 0 ? kNoGroup : stops[place].terms->parent.get();
+    });
+    return size == 0 ? Verdict::kHold : size == 1 ? decide(std::array{stops[0]}) : decide(stops);
   }
 
   [[nodiscard]] Verdict police_along(const Frame& frame, auto route) {
