@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "daemon/relay/data_reader.h"
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate {
 namespace {

@@ -137,7 +137,7 @@ TEST(MemberKey, IsTheSameForTheMappedFormOfAnAddress) {
 TEST_F(AddressSharesStory, LeavesNothingBehind) {
   play(1, 10ms, 3e6, 0.3);
   shares->publish(1);
-  EXPECT_EQ(room.chances().find(kCap, 1), to_chance(0.3));
+  EXPECT_EQ(room.chances().find(kCap, 1), to_chance(0.3F));
   shares.reset();
   EXPECT_EQ(room.chances().find(kCap, 1), AddressChances::kUnknown);
   EXPECT_EQ(room.addresses, 0);

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "enforce/share.h"
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate {
 
@@ -18,12 +18,11 @@ class ChurnBudget {
     is_full_ = is_full;
     if (!was_full_lately) unsettled_at_ = kNever;
     if (!is_full || round_trip == 0s) return;
-    const bool has_settled = now >= unsettled_at_ + tuning::kSettledAfter;
+    const bool has_settled = now >= unsettled_at_ + kSettledAfter;
     if (unsettled_at_ == kNever ||
         (has_settled && round_trip > 2 * (settled_trip_ + tuning::kCheapRoundTrip)))
       unsettled_at_ = now;
-    settled_trip_ =
-        now >= unsettled_at_ + tuning::kSettledAfter ? std::min(settled_trip_, round_trip) : round_trip;
+    settled_trip_ = now >= unsettled_at_ + kSettledAfter ? std::min(settled_trip_, round_trip) : round_trip;
   }
 
   // A pool that `bridges` a long hole has packets that would be dropped for blocking a new slice.
@@ -38,8 +37,11 @@ class ChurnBudget {
   }
 
  private:
+  // The floor is owed from 1 s. By then the last packets of a move have left, and so has their burst.
+  static constexpr Duration kSettledAfter = 1s - tuning::kPromisedHold - tuning::kLongestBurst;
+
   [[nodiscard]] bool is_settling(Instant now) const {
-    return is_full_ && now >= unsettled_at_ && now < unsettled_at_ + tuning::kSettledAfter;
+    return is_full_ && now >= unsettled_at_ && now < unsettled_at_ + kSettledAfter;
   }
 
   Instant spent_until_ = kLongAgo;  // Past moves have used the allowance up to then.

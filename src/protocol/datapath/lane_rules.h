@@ -32,7 +32,7 @@ struct LaneNotes {
 };
 
 // One of the caps that a packet must pass.
-struct LaneStop : Standing {
+struct LaneStop : Prospect {
   const LaneTerms* terms;
   MemberKey key;  // 0 unless its address has been looked up.
   std::uint8_t flags;
@@ -238,15 +238,14 @@ class LaneRules {
     Duration limit = kDeepestSlowBucket;
     Fit fit = Fit::kRoom;
     if (stop.is(LaneTerms::kFull)) {
-      const Duration eighth{stop.terms->depth_ns.get() >> 3U};
+      const Duration depth{stop.terms->depth_ns.get()};
+      const Duration eighth{depth.count() >> 3U};
       const Duration backlog = notes.drained_at - now;
-      int eighths = precedence.priority == Priority::kLight ? 8 : tuning::kFairEighths;
-      if (precedence.priority == Priority::kExcess)
-        eighths = tuning::kExcessEighths + (precedence.markable ? 1 : 0);
-      limit = eighths * eighth;
+      limit = room_for(precedence.priority, depth);
+      if (precedence.priority == Priority::kExcess && precedence.markable) limit += eighth;
       if (backlog > limit) return Fit::kNoRoom;
       if (precedence.markable && precedence.priority != Priority::kLight &&
-          backlog > tuning::kExcessEighths * eighth)
+          backlog > room_for(Priority::kExcess, depth))
         fit = Fit::kMarked;
       if (in_hand) return fit;
       // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.

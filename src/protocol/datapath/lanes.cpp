@@ -6,6 +6,20 @@
 namespace tidegate {
 namespace {
 
+// Below this load, a settled estimate shows that a slice has room.
+constexpr double kLaneLoad = 1 - tuning::kFairnessChange;
+
+// A lane that has been taken back stays closed until a plan can have changed its slice. One that is too deep
+// stays open for as long.
+constexpr Duration kLaneRest = tuning::kLongestPlanGap;
+
+// Excess packets may fill half of a full cap's lane, which then takes a batch that is read late. Each second
+// loses the whole depth.
+constexpr Duration kDeepestFullLane = 2 * tuning::kSliceBurst;
+
+// Over this time, a hole as long as the shallowest lane is just harmless.
+constexpr Duration kDepthCheck = from_seconds(to_seconds(tuning::kSliceBurst) / tuning::kHarmlessHole);
+
 constexpr Duration kRecallPoll = 100us;
 constexpr Duration kRetryGap = 4ms;
 constexpr std::size_t kMostOpenedAtOnce = 1024;
@@ -55,9 +69,7 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
                   from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kSliceBurst / 2);
 }
 
-[[nodiscard]] Duration deepest_shallow(bool is_small) {
-  return is_small ? kDeepestBucket : tuning::kDeepestFullLane;
-}
+[[nodiscard]] Duration deepest_shallow(bool is_small) { return is_small ? kDeepestBucket : kDeepestFullLane; }
 
 [[nodiscard]] bool fits_shallow(Instant now, const Gate& gate, bool is_small) {
   return std::max(busy_depth(gate), packet_depth(now, gate, is_small)) <= deepest_shallow(is_small);
@@ -80,14 +92,12 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
 
 // Whether an ordinary bucket would hold too few packets.
 [[nodiscard]] bool is_thin(const Gate& gate) {
-  return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kSmallestLaneBytes;
+  return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kDrawBytes;
 }
 
 // The estimate of the demand is too rough to say that it fits a bucket, which is a little slower than its
 // slice.
-[[nodiscard]] bool is_tight(const Gate& gate) {
-  return gate.demand.rate() >= tuning::kLaneLoad * rate_of(gate);
-}
+[[nodiscard]] bool is_tight(const Gate& gate) { return gate.demand.rate() >= kLaneLoad * rate_of(gate); }
 
 // Then the meter's log can show it, if that reaches back far enough and the flow is even. On a full cap such
 // lanes cost rate: see journal/kernel-speed.md.
@@ -275,7 +285,7 @@ void Lanes::count_held(Instant now, double packets) {
 // On a router each goes through a TAP, so all caps together count as one dense flow does.
 bool Lanes::is_strained(Instant now, const Gate& gate) const {
   const bool is_open = gate.allowance.is_lent() && gate.lane.is_small;
-  return (is_pressed() || strained_until_ > now + (is_open ? 0s : tuning::kLaneRest)) && gate.fairness.full &&
+  return (is_pressed() || strained_until_ > now + (is_open ? 0s : kLaneRest)) && gate.fairness.full &&
          packets_per_second(gate) > tuning::kDenseArrivals * (is_open ? tuning::kStillDense : 1) &&
          !gate.joint.is_in_use(now);
 }
@@ -292,8 +302,8 @@ bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
                               : packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
   }
   // Until then, packets may be waiting long for tokens.
-  const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
-                    now >= gate.lane.too_shallow_at + tuning::kStallMemory;
+  const bool calm =
+      now >= gate.lane.unsettled_at + kLaneRest && now >= gate.lane.too_shallow_at + tuning::kStallMemory;
   return calm &&
          (is_dense(now, gate) || (is_strained(now, gate) && fits_shallow(now, gate, /*is_small=*/true)));
 }
@@ -312,8 +322,7 @@ bool Lanes::wants_screen(Instant now, const Gate& gate) const {
 
 bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
   if (options_.never_holds || (is_fast_tcp(gate) && !is_flood(gate))) return false;
-  const double tight =
-      gate.allowance.is_lent() && gate.lane.shallow ? tuning::kStillDense : tuning::kLaneLoad;
+  const double tight = gate.allowance.is_lent() && gate.lane.shallow ? tuning::kStillDense : kLaneLoad;
   const bool stays_deep = gate.allowance.is_lent() && !gate.lane.shallow && !gate.fairness.full;
   return needs_no_queue(now, gate) ||
          (is_flood(gate) && !stays_deep && gate.demand.rate() > tight * rate_of(gate));
@@ -322,9 +331,8 @@ bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
 // A slice above the even share must have paid its debt when its short lease ends.
 Duration Lanes::slow_depth(const Gate& gate) const {
   const bool is_large = gate.allowance.meter().share() > gates_.ladder().grace_share;
-  return std::min(
-      from_seconds(tuning::kSmallestLaneBytes / std::max(tuning::kSmallestLaneBytes, rate_of(gate))),
-      is_large ? kDeepestLargeLane : kDeepestSlowBucket);
+  return std::min(from_seconds(tuning::kDrawBytes / std::max(tuning::kDrawBytes, rate_of(gate))),
+                  is_large ? kDeepestLargeLane : kDeepestSlowBucket);
 }
 
 // An overflow costs a slow lane its savings, so it must have so much room that random arrivals hardly ever
@@ -350,7 +358,7 @@ bool Lanes::has_room(Instant now, const Gate& gate) const {
     return !gate.lane.shallow && (gate.held_bytes == 0 || bucket.backlog(now) < bucket.depth() * 3 / 4);
   if (!keeps_idle_lanes() && gate.demand.last_arrival() + kWindow < now) return false;
   return gate.held_bytes == 0 && (!is_tight(gate) || (options_.threaded && may_fit_tightly(now, gate))) &&
-         (is_slow || tuning::kLaneLumps * lump_to_fit(gate) < depth);
+         (is_slow || 2 * tuning::kFewestLumps * lump_to_fit(gate) < depth);
 }
 
 // A lane that both drops and lies idle is too shallow for its trains, or for its workers' stalls. One stall
@@ -360,7 +368,7 @@ void Lanes::check_depth(Instant now, Gate& gate) {
   LaneState& lane = gate.lane;
   const Bucket& bucket = buckets_[gate.cap];
   if (bucket.depth() < tuning::kStillDense * packet_depth(now, gate, lane.is_small)) return close(now, gate);
-  if (now < lane.checked_at + tuning::kDepthCheck) return;
+  if (now < lane.checked_at + kDepthCheck) return;
   const Instant since = std::exchange(lane.checked_at, now);
   const Duration idle = bucket.idle();
   const std::uint64_t dropped = count(gate.cap).dropped_bytes;
@@ -375,8 +383,8 @@ void Lanes::check_depth(Instant now, Gate& gate) {
       !lane.is_small && !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
   if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) ||
       (bucket.depth() == kDeepestBucket && !lane.is_small)) {
-    const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kLaneRest,
-                                                         lane.too_shallow_at + tuning::kStallMemory);
+    const bool calm = lane.stalls < 1 &&
+                      now >= std::max(lane.tried_at + kLaneRest, lane.too_shallow_at + tuning::kStallMemory);
     if (calm && shallow_depth(now, gate) < tuning::kStillDense * bucket.depth()) close(now, gate);
     return;
   }
@@ -431,7 +439,7 @@ void Lanes::open(Instant now, Gate& gate) {
   if (gate.lane.shallow || is_fast_tcp(gate)) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;
   // A lane that overflowed would again, unless its slice has grown since.
-  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest &&
+  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + kLaneRest &&
                      gate.raised_at <= gate.lane.closed_at;
   const bool has_bucket = options_.kernel == nullptr || options_.kernel->knows(gate.cap);
   // A try reads the meter's whole log.
@@ -478,8 +486,7 @@ void Lanes::publish(Instant now, Gate& gate) {
   flags |= (drops ? LaneTerms::kDrops : 0) | ((drops || queues) && gate.fairness.full ? LaneTerms::kFull : 0);
   // Without a queue or tokens, only the owner can make room, but a default slice that is hardly used has it.
   const bool quiet = options_.never_holds && !gate.has_own_slice && gate.told.rate == 0 &&
-                     demand < kWatchedLoad * rate &&
-                     rate * to_seconds(kDeepestBucket) > tuning::kSmallestLaneBytes;
+                     demand < kWatchedLoad * rate && rate * to_seconds(kDeepestBucket) > tuning::kDrawBytes;
   flags |= watched && !quiet ? LaneTerms::kWatched : 0;
 
   const Duration depth = buckets_[gate.cap].depth();
@@ -490,10 +497,11 @@ void Lanes::publish(Instant now, Gate& gate) {
   const auto workers = static_cast<double>(credit_holders());
   const double idle_limit = bucket / (tuning::kCreditParts * (watched ? workers : 1));
   terms.report_bytes.update(watched && !quiet ? rounded(std::min(report / 2, tuning::kDrawBytes / 4)) : 0);
+  // However fast the flow, a core need not draw more often than it reports.
   const double draw =
-      rounded(std::min(idle_limit, std::max(report, demand * to_seconds(tuning::kLongestDraw))));
-  terms.draw_bytes.update(
-      static_cast<std::uint32_t>(std::min(draw, bucket / (tuning::kQuietCreditParts * workers))));
+      rounded(std::min(idle_limit, std::max(report, demand * to_seconds(tuning::kLaneReport) / workers)));
+  // As a WorkerCredit does, all cores together keep no more than half the bucket.
+  terms.draw_bytes.update(static_cast<std::uint32_t>(std::min(draw, bucket / (2 * workers))));
   terms.depth_ns.update(depth.count());
   terms.flags.update(flags);
 }

@@ -210,8 +210,8 @@ bool Policer::fits_slice(Instant now, const Gate& gate, Packet& packet, Duration
 // fair parts: above 1 it is excess.
 double Policer::classify(Instant now, const Path& path, Packet& packet, std::uint8_t halvings) {
   std::array<Odds, kMostCaps> odds;
-  std::array<Standing, kMostCaps> standings;
-  const std::span route(standings.data(), path.size);
+  std::array<Prospect, kMostCaps> prospects;
+  const std::span route(prospects.data(), path.size);
   Chance least = kCertain;
   Chance least_passing = kCertain;
   for (std::size_t i = 0; i < path.size; ++i) {

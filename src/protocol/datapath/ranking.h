@@ -9,7 +9,7 @@
 
 // How a packet ranks at its caps, how far it is demand at each, and when it is not worth holding. The control
 // thread, the workers and the kernel's program all run this, so it has no state and no floating point. A
-// *route* is any range of a packet's Standings, each ceiling's just before its group's.
+// *route* is any range of a packet's Prospects, each ceiling's just before its group's.
 namespace tidegate {
 
 // A part of kCertain.
@@ -29,7 +29,7 @@ inline constexpr Chance kCertain = Chance{1} << kChanceBits;
 }
 
 // How a packet's address stands at one of its caps. Without initialisers, as it is made for each packet.
-struct Standing {
+struct Prospect {
   CapId cap;
   Chance chance;   // That the packet is within the address's fair rate.
   Chance passing;  // The part of the address's packets that the cap is likely to pass.
@@ -51,8 +51,8 @@ struct Standing {
   // What a full ceiling passes may be within its group's fair rate. Other members that are within it too,
   // though far busier, must then not go first.
   bool is_past_ceiling = false;
-  const Standing* before = nullptr;
-  for (const Standing& at : route) {
+  const Prospect* before = nullptr;
+  for (const Prospect& at : route) {
     least = std::min(least, at.chance);
     limits += at.chance < kCertain ? 1 : 0;
     is_thinned |= at.is_thinning;
@@ -67,10 +67,17 @@ struct Standing {
   return static_cast<Priority>(unsigned{luck < least} << unsigned{is_light});
 }
 
+// How much of a bucket's depth such packets may fill. Each rank leaves half of what is left to the higher
+// ones.
+[[nodiscard]] constexpr Duration room_for(Priority priority, Duration depth) {
+  const auto ranks = static_cast<unsigned>(priority);
+  return depth - Duration{depth.count() >> (ranks + 1)} * unsigned{priority < Priority::kLight};
+}
+
 // A packet is demand at one cap as far as its others are likely to pass it.
-[[nodiscard]] constexpr Chance weight_at(const auto& route, const Standing& here) {
+[[nodiscard]] constexpr Chance weight_at(const auto& route, const Prospect& here) {
   Chance weight = kCertain;
-  for (const Standing& other : route) weight = &other == &here ? weight : std::min(weight, other.passing);
+  for (const Prospect& other : route) weight = &other == &here ? weight : std::min(weight, other.passing);
   return weight;
 }
 

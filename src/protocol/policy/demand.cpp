@@ -8,6 +8,10 @@
 namespace tidegate {
 namespace {
 
+// A rate is averaged over so many arrivals that a change which servers must hear of is real.
+constexpr double kMemoryArrivals =
+    (tuning::kErrors / tuning::kFairnessChange) * (tuning::kErrors / tuning::kFairnessChange);
+
 // The rates, over the present one, that best tell it from twice and from a quarter as much.
 constexpr double kRiseReference = 1 / std::numbers::ln2;
 constexpr double kFallReference = 0.75 / (2 * std::numbers::ln2);
@@ -155,8 +159,8 @@ void DemandEstimator::restart(Evidence evidence) {
 }
 
 double DemandEstimator::memory_seconds() const {
-  return std::clamp(tuning::kMemoryArrivals * scatter_ / std::max(1.0, rate_),
-                    to_seconds(tuning::kUsualStall), to_seconds(tuning::kLongestMemory));
+  return std::clamp(kMemoryArrivals * scatter_ / std::max(1.0, rate_), to_seconds(tuning::kUsualStall),
+                    to_seconds(tuning::kLongestMemory));
 }
 
 }  // namespace tidegate

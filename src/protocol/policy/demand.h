@@ -4,7 +4,7 @@
 #include <span>
 
 #include "base/time.h"
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate {
 

@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate {
 

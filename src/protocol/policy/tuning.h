@@ -6,9 +6,9 @@
 
 #include "base/time.h"
 
-// Every number of the core that was chosen rather than derived. None of them bears on an upper bound: those
-// are in src/protocol/enforce and src/protocol/ledger. An *arrival* is a packet or a train, and a *lump* is
-// its typical size.
+// Every number of the core that was chosen. Those that follow from them are in derived.h, or beside their one
+// use. None bears on an upper bound: those are in src/protocol/enforce and src/protocol/ledger. An *arrival*
+// is a packet or a train, and a *lump* is its typical size.
 namespace tidegate::tuning {
 
 // ---- Estimating demand
@@ -20,8 +20,6 @@ inline constexpr Duration kLongestMemory = 500ms;
 // A busy server's usual stalls are shorter than this. So no rate is averaged over less, and packets that were
 // held up may run this far beyond their burst.
 inline constexpr Duration kUsualStall = 20ms;
-// Between those two times, a rate is averaged over this many arrivals, for an error of about 2%.
-inline constexpr double kMemoryArrivals = 1000;
 // From this many arrivals in `kUsualStall`, noise is measured over blocks of that length, in which jitter
 // cancels out.
 inline constexpr double kBlockLumps = 8;
@@ -43,8 +41,6 @@ inline constexpr double kFullPacket = 1500;
 inline constexpr double kErrors = 2.5;
 // A smaller relative change of a rate or a slice is not worth a message.
 inline constexpr double kFinestChange = 0.02;
-// An estimate that may be wrong by more than this part is too rough to say how large its lumps are.
-inline constexpr double kRoughEstimate = 0.15;
 // A server reports nothing while it uses less than this part of its default slice.
 inline constexpr double kDefaultSliceUse = 0.7;
 // Servers are told when a packet's chance to pass has changed by this part.
@@ -79,34 +75,22 @@ inline constexpr Duration kLoadProof = 30ms;
 inline constexpr int kMoveRoundTrips = 4;
 // A cap that was full this recently may only have had a stall.
 inline constexpr Duration kFullMemory = 400ms;
-// The part of a share that may be lost without missing the floor of 90%. A thin share leaves no larger hole,
-// beyond one packet. A larger slice or pool of a full cap is watched, in case it lies idle.
-inline constexpr double kFloorMargin = 0.095;
-// A full cap stops being full below this load.
-inline constexpr double kNoLongerFull = 0.9;
 // A surge is demand on one server that grows by this factor, to this part of a cap that is full already. It
-// takes no share that is in use before `kLoadProof`.
+// takes no share that is in use before `kLoadProof`. Once as large a part has moved on within
+// `kStayRoundTrips`, young flows use the pool.
 inline constexpr double kSurgeRise = 4;
 inline constexpr double kSurgeLoad = 0.5;
 // A server whose slice is overloaded keeps a rise beyond `kSteadySwing` to itself for this long.
 inline constexpr Duration kPulseHold = 40ms;
 // A rise that ends within this time was a pulse. Its server goes back to the estimate from before it.
 inline constexpr Duration kLongestPulse = 150ms;
-// If it was a surge, that server takes no share in use for this long.
-inline constexpr Duration kPulseMemory = 1200ms;
 // In a pool under this part of its cap, flows with slices leave a buffer for light addresses.
 inline constexpr double kModestPool = 0.25;
 
 // ---- Flows between two full caps
 
-// What such a flow passes is judged over this time.
-inline constexpr Duration kUseCheck = 100ms;
-// At a slice it is judged over this many arrivals, if they take longer.
+// What such a flow passes at a slice is judged over this many arrivals, if they take longer than `kUseCheck`.
 inline constexpr double kLimitArrivals = 30;
-// Its slice is this many times what the other cap lets through.
-inline constexpr double kLimitRoom = 1.03;
-// What it leaves goes to other flows, up to this part of their demand.
-inline constexpr double kTakenPart = 0.8;
 // While a pool lies idle, such a flow's asks count for less there, down to this part.
 inline constexpr double kLeastWeight = 0.05;
 
@@ -128,9 +112,8 @@ inline constexpr double kStillDense = 0.6;
 inline constexpr double kMostHeadroom = 1;
 // The margins of thin flows' slices take this part of a cap's room. The rest is for what overflows them.
 inline constexpr double kAdvancePart = 2.0 / 3;
-// The limits of such a margin, in swings. One packet in twenty overflows the narrowest, and none the widest.
+// The narrowest such margin, in swings. One packet in twenty overflows it.
 inline constexpr double kFewestSwings = 0.5;
-inline constexpr double kMostSwings = 5;
 // Dense flows and default slices leave this many times all thin demand.
 inline constexpr double kPoolReserve = 1.3;
 // The least part of a full cap for all servers that are too far for tokens, and for unsteady demand.
@@ -141,12 +124,8 @@ inline constexpr double kLeastPool = 0.0005;
 inline constexpr double kAllTolerance = 0.005;
 // The part of a full cap that may lie idle while shares in use change hands.
 inline constexpr double kChurn = 0.015;
-// For this long after a cap turns full, any share may move. The floor is owed from 1 s.
-inline constexpr Duration kSettledAfter = 650ms;
 // A flow that ends within this many round trips loses more to a slice's move than to tokens.
 inline constexpr int kStayRoundTrips = 40;
-// Once this part of a cap's demand has moved on so soon, young flows use the pool.
-inline constexpr double kHoppingPart = 0.5;
 // The default slices return once the load has been below this for this long.
 inline constexpr double kQuietLoad = 0.15;
 inline constexpr Duration kQuietTime = 10s;
@@ -170,14 +149,10 @@ inline constexpr Duration kSliceBurst = 2ms;
 inline constexpr Duration kBatchSpan = 6ms;
 // Lumps over this part of a second's cap are queued, since a burst leaves a hole a second later.
 inline constexpr double kLumpy = 0.003;
-// A pool's longest burst. Its hole must not cost the floor.
-inline constexpr Duration kLongestBurst = 50ms;
 // This many bytes may wait at a cap that looks full but may not be.
 inline constexpr double kLongestBurstBytes = 300'000;
 // The part of a second that may be lost by spreading large lumps too little.
 inline constexpr double kSpreadLoss = 0.03;
-// The part of a share that pays back a burst gradually, before the meter would at once.
-inline constexpr double kRepayment = 0.02;
 // A hole of `kHarmlessHole` seconds does no harm. A pool queues through one that is `kBridgedHole` times as
 // long.
 inline constexpr double kHarmlessHole = 0.04;
@@ -186,16 +161,11 @@ inline constexpr double kBridgedHole = 1.5;
 // once their randomness, times this margin, is 1.
 inline constexpr Duration kShortQueue = 18ms;
 inline constexpr double kRandomMargin = 2;
-// A pool's longest queue, unless its trains are huge. So a burst has ended after this long.
-inline constexpr Duration kLongestQueue = 240ms;
-// The longest that a packet or a burst may take to pay for. A share cannot move while it is in debt.
-inline constexpr Duration kLongestDebt = 250ms;
-// The same without a lease. It lets a thin even share pay for 9,000 bytes.
+// The longest debt without a lease. It lets a thin even share pay for 9,000 bytes.
 inline constexpr Duration kLongestHeadlessDebt = 800ms;
-// The queue at a slice: the time that the whole cap takes for these bytes, within these limits.
+// The queue at a slice: the time that the whole cap takes for these bytes, or this time if it is longer.
 inline constexpr double kSliceQueueBytes = 120'000;
 inline constexpr Duration kShortestSliceQueue = 3ms;
-inline constexpr Duration kLongestSliceQueue = 5ms;
 // The queue for TCP at a full cap. While it is full, the traffic counts as this part more demand.
 inline constexpr Duration kTcpQueue = 20ms;
 inline constexpr double kTcpPressure = 0.3;
@@ -206,18 +176,10 @@ inline constexpr double kFairLumps = 1.5;
 // Packets of light addresses may wait this much longer, and those that overtake trains may run so far ahead.
 // They are too few to delay others.
 inline constexpr Duration kLightQueue = 15ms;
-// The longest hold of a packet. The promise is 300 ms, and the rest is for late timers.
-inline constexpr Duration kLongestHold = 280ms;
 // A packet that is found this long after the end of its hold is dropped.
 inline constexpr Duration kTimerSlack = 10ms;
-// A packet that is read this soon after a stall lay unread through it.
-inline constexpr Duration kBacklogTime = 2ms;
-// Packets may lie behind those for up to this long.
+// Packets may lie behind those that came during a stall for up to this long.
 inline constexpr Duration kLongestBacklogTime = 500ms;
-// The time that a packet lay unread comes off its hold, up to this.
-inline constexpr Duration kLongestUnread = 150ms;
-// The longest hold under huge trains, for which the promise is 1 s.
-inline constexpr Duration kLongestHugeHold = 960ms;
 // Trains over this part of a second's cap count as huge, unless `kShortQueue` bridges their pauses. The
 // promise says 2.5%, and estimates err.
 inline constexpr double kHugeLump = 0.03;
@@ -239,14 +201,6 @@ inline constexpr double kRefillLumps = 2;
 
 // ---- Lanes, in which workers serve themselves
 
-// The smallest bucket of a slice with room. Thinner slices need the Policer's queue.
-inline constexpr double kSmallestLaneBytes = 64'000;
-// It must also have room for this many lumps.
-inline constexpr double kLaneLumps = 8;
-// A slice gets such a bucket while it is offered less than this part of itself.
-inline constexpr double kLaneLoad = 0.93;
-// A lane that has been taken back stays closed for this long, and one that is too deep stays open.
-inline constexpr Duration kLaneRest = 100ms;
 // From this many packets a second, a flow on a full cap needs no queue.
 inline constexpr double kDensePackets = 25'000;
 // The control thread easily carries fewer packets a second than this. TCP on a slice that could carry more
@@ -254,28 +208,17 @@ inline constexpr double kDensePackets = 25'000;
 inline constexpr double kCheapPackets = 100'000;
 // A flow with more packets a second keeps its lane whatever happens.
 inline constexpr double kFloodPackets = 2'000'000;
-// The most depth of a lane on a full cap, which loses that depth from each second.
-inline constexpr Duration kDeepestFullLane = 4ms;
-// Such a lane must hold three jumbo packets.
+// A full cap's lane must hold three jumbo packets.
 inline constexpr double kFullLaneBytes = 27'000;
-// It is too shallow if it lies idle for `kHarmlessHole` of a `kDepthCheck`, `kMostStalls` times a second.
-inline constexpr Duration kDepthCheck = 50ms;
+// It is too shallow if it both drops and lies idle this many times a second.
 inline constexpr double kMostStalls = 1.5;
 // For this long after a lane was too shallow, its cap has none, or a deeper one.
 inline constexpr Duration kStallMemory = 5s;
-// The eighths of a full cap's bucket that excess packets may fill, and that fair ones may.
-inline constexpr int kExcessEighths = 4;
-inline constexpr int kFairEighths = 6;
 // A draw of credit is at most the bucket divided by this, and by the number of workers if they report demand.
 inline constexpr double kCreditParts = 8;
-// One draw by every worker is at most the bucket divided by this.
-inline constexpr double kQuietCreditParts = 2;
-// The most credit that a worker usually draws at once.
+// The most credit that a worker usually draws at once. The bucket of a slice with room holds at least so
+// much.
 inline constexpr double kDrawBytes = 65'536;
-// A worker that reports demand draws no more than the demand of this time.
-inline constexpr Duration kLaneReport = 350us;
-// Any worker draws at least the demand of this time.
-inline constexpr Duration kLongestDraw = 80us;
 
 // ---- Tokens
 
@@ -325,8 +268,6 @@ inline constexpr int kFramesPerRoundTrip = 8;
 inline constexpr std::size_t kMostFramesInFlight = 24;
 // An acknowledgement waits this long for a frame to ride on.
 inline constexpr Duration kAcknowledgementDelay = 8ms;
-// A server counts as not answering this long after a slow round trip.
-inline constexpr Duration kOverdue = 20ms;
 // Frames are sent in copies for this long after a loss.
 inline constexpr Duration kLossMemory = 5s;
 // The chance that is allowed of losing every copy: once in some minutes.

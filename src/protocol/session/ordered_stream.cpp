@@ -4,7 +4,7 @@
 #include <tuple>
 
 #include "base/prefetch.h"
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate {
 namespace {

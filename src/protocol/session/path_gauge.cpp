@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "policy/derived.h"
+
 namespace tidegate {
 
 void PathGauge::start_from(Instant now, const wire::SliceBundle& bundle) {

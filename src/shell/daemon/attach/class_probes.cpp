@@ -5,7 +5,7 @@
 #include "base/status.h"
 #include "daemon/attach/hook.h"
 #include "daemon/attach/wait_gauge.h"
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate::attach {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "policy/tuning.h"
+#include "policy/derived.h"
 
 namespace tidegate::attach {
 namespace {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "daemon/attach/bpf/frame.h"
 #include "daemon/attach/bpf/pause.h"
 
@@ -216,7 +218,9 @@ class CorePolicer {
       size = stops[place].page == nullptr ? 0 : place + 1;
       return size == 0 ? kNoGroup : stops[place].terms->parent.get();
     });
-    return size == 0 ? Verdict::kHold : size == 1 ? decide(std::array{stops[0]}) : decide(stops);
+    return size == 0   ? Verdict::kHold
+           : size == 1 ? decide(std::span(stops).first<1>())
+                       : decide(std::span(stops));
   }
 
   [[nodiscard]] Verdict police_along(const Frame& frame, auto route) {
