@@ -32,6 +32,16 @@ TEST(TcpFlow, FollowsThePortsAndNothingAfterThem) {
   EXPECT_EQ(flow_of(ipv6(17, "abcd")), kNotTcp);
 }
 
+TEST(TcpFlow, CoversQuicByEitherPort) {
+  for (const std::string& ports : {big_endian(443, 2) + "ab", "ab" + big_endian(443, 2)}) {
+    EXPECT_GT(flow_of(ipv4(17, ports)), kUnknownFlow);
+    EXPECT_GT(flow_of(ipv6(17, ports)), kUnknownFlow);
+    EXPECT_EQ(flow_of(ipv4(17, ports, 0)), kNotTcp) << "its fragments would be another flow";
+    EXPECT_EQ(flow_of(ipv4(17, ports.substr(0, 2))), kNotTcp);
+    EXPECT_EQ(flow_of(ipv4(1, ports)), kNotTcp);
+  }
+}
+
 TEST(TcpFlow, IsUnknownWhereThePortsCannotBeRead) {
   EXPECT_EQ(flow_of(ipv4(6, "abc")), kUnknownFlow);
   EXPECT_EQ(flow_of(ipv6(6, "")), kUnknownFlow);

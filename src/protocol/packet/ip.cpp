@@ -26,8 +26,13 @@ TcpFlow flow_of_ports(Bytes ip, std::size_t offset) {
   return static_cast<TcpFlow>(read32(ip, offset) * 0x9e37'79b9U >> 16U | kSomeTcpFlow);
 }
 
+bool has_quic(Bytes ip, unsigned protocol, std::size_t offset) {
+  return protocol == kUdp && ip.size() >= offset + 4 && is_quic(ip.subspan(offset));
+}
+
 TcpFlow ipv4_flow(Bytes ip) {
-  if (read8(ip, 9) != kTcp) return kNotTcp;
+  const unsigned protocol = read8(ip, 9);
+  if (protocol != kTcp && (may_be_cut(ip) || !has_quic(ip, protocol, ipv4_header_bytes(ip)))) return kNotTcp;
   const bool is_fragment = (read16(ip, 6) & 0x3fffU) != 0;
   return is_fragment ? kUnknownFlow : flow_of_ports(ip, ipv4_header_bytes(ip));
 }
@@ -37,7 +42,7 @@ bool is_extension(unsigned next) { return next == 0 || next == 43 || next == 44 
 
 TcpFlow ipv6_flow(Bytes ip) {
   const unsigned next = read8(ip, 6);
-  if (next == kTcp) return flow_of_ports(ip, kIpv6HeaderBytes);
+  if (next == kTcp || has_quic(ip, next, kIpv6HeaderBytes)) return flow_of_ports(ip, kIpv6HeaderBytes);
   return is_extension(next) ? kUnknownFlow : kNotTcp;
 }
 

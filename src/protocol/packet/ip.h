@@ -6,7 +6,7 @@
 
 #include "packet/header.h"
 
-// Reads and marks a plain IPv4 or IPv6 packet. Only its fixed header and TCP's ports are touched.
+// Reads and marks a plain IPv4 or IPv6 packet. Only its fixed header and its ports are touched.
 namespace tidegate {
 
 // Why some bytes yield no packet to police.

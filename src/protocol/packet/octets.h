@@ -46,6 +46,12 @@ inline void write32(Writable bytes, std::size_t offset, std::size_t value) {
 
 [[nodiscard]] inline std::size_t ipv4_header_bytes(Bytes ip) { return std::size_t{read8(ip, 0) & 0xfU} * 4; }
 
+[[nodiscard]] inline bool may_be_cut(Bytes ipv4) { return (read8(ipv4, 6) & 0x40U) == 0; }
+
+// QUIC backs off as TCP does. Only its usual port shows it, as nearly all else is encrypted. It is never cut
+// into fragments (RFC 9000, section 14).
+[[nodiscard]] inline bool is_quic(Bytes udp) { return read16(udp, 0) == 443 || read16(udp, 2) == 443; }
+
 void set_ipv4_checksum(Writable ip);
 
 }  // namespace tidegate::octets

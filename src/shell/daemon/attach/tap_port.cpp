@@ -117,7 +117,7 @@ void TapPort::restore_taps() {
 void TapPort::forget_exempt() {
   for (TakenPacket& packet : held_) {
     if (!packet.bytes.empty() && is_exempt(worker_, packet))
-      held_bytes_ -= std::exchange(packet.bytes, {}).size();
+      held_bytes_ -= std::exchange(packet.bytes, {}).room();
   }
 }
 
@@ -129,8 +129,8 @@ void TapPort::release(Instant now) {
   decisions_.resize(worker_.release(now, decisions_));
   for (const Decision& decision : decisions_) {
     TakenPacket& packet = held_[decision.ticket];
-    held_bytes_ -= packet.bytes.size();
-    if (is_exempt(worker_, packet)) packet.bytes.clear();  // Later ones may have passed it since.
+    held_bytes_ -= packet.bytes.room();
+    if (is_exempt(worker_, packet)) packet.bytes = {};  // Later ones may have passed it since.
     carry_out(std::move(packet), decision);
   }
 }
@@ -151,8 +151,8 @@ void TapPort::admit(Instant now) {
 }
 
 void TapPort::keep(TakenPacket& packet) {
-  if (held_bytes_ + packet.bytes.size() > kMaxHeldBytes) packet.bytes = std::vector<std::byte>();
-  held_bytes_ += packet.bytes.size();
+  if (held_bytes_ + packet.bytes.room() > kMaxHeldBytes) packet.bytes = {};
+  held_bytes_ += packet.bytes.room();
 }
 
 // A copy that comes long after the first has gone pays for itself.
@@ -186,7 +186,7 @@ void TapPort::end_copies(const TakenPacket& first, Release* release) {
   }
   const auto others = copies_.extract(first.flood);
   for (TakenPacket& copy : others.mapped()) {
-    held_bytes_ -= copy.bytes.size();
+    held_bytes_ -= copy.bytes.room();
     share_fate(copy, fate);
   }
 }

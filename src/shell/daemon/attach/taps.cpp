@@ -61,6 +61,15 @@ bool is_in_use(const std::string& prefix) {
 
 }  // namespace
 
+PacketBytes PacketBytes::take(std::size_t size) {
+  const bool is_few = size < room_ / 2;
+  PacketBytes taken(is_few ? size : room_);
+  if (is_few) std::ranges::copy(all().first(size), taken.memory_.get());
+  if (!is_few) std::swap(memory_, taken.memory_);
+  taken.size_ = size;
+  return taken;
+}
+
 absl::StatusOr<std::string> unused_tap_prefix(NodeId server, absl::FunctionRef<bool()> is_turned_away) {
   const auto [first, second] = prefixes_of(server);
   // Just after a reload, the process before the running one may still be ending.
@@ -125,12 +134,12 @@ bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {
   std::size_t emptied = 0;
   for (const Tap tap : {kCuttingTap, kWholeTap}) {
     for (std::size_t i = 0; i < most; ++i) {
-      const ssize_t size = ::read(taps_[tap].get(), buffer_.data(), buffer_.size());
+      const ssize_t size = ::read(taps_[tap].get(), buffer_.all().data(), buffer_.room());
       if (size <= 0) {
         ++emptied;
         break;
       }
-      if (std::optional<TakenPacket> packet = describe(tap, std::span(buffer_).first(size)))
+      if (std::optional<TakenPacket> packet = describe(tap, size))
         packets.push_back(*std::move(packet));
     }
   }
@@ -138,7 +147,8 @@ bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {
 }
 
 // None for the frames that the machine itself sends to any device, which have no tag.
-std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> bytes) {
+std::optional<TakenPacket> Taps::describe(Tap tap, std::size_t size) {
+  const octets::Bytes bytes = buffer_.all().first(size);
   if (bytes.size() < kTagOffset + kTagBytes || octets::read16(bytes, kTagOffset) != ETH_P_8021Q)
     return std::nullopt;
   Handover& handover = wrapped_at(detour_->handovers, octets::read16(bytes, kTagIndexOffset));
@@ -163,7 +173,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::span<const std::byte> by
   if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) header.length = ip.size();
   const std::uint64_t flood = packet.flood == 0 ? 0 : std::uint64_t{packet.flood} << 32U | handover.read++;
   const Address peer = origin.hides_peer ? kNoAddress : is_egress ? origin.destination : origin.source;
-  return TakenPacket{{bytes.begin(), bytes.end()}, header, origin, packet.cap, packet.flow, tap, peer, flood};
+  return TakenPacket{buffer_.take(size), header, origin, packet.cap, packet.flow, tap, peer, flood};
 }
 
 void Taps::note_read(Handover& handover) {
@@ -204,8 +214,8 @@ Release& Taps::write_at(std::uint32_t place, TakenPacket& packet, CapId payer, b
   release.cap = packet.cap;
   release.deadline = deadline;
   release.state = Release::kPending;
-  octets::write16(packet.bytes, kTagIndexOffset, index);
-  if (::write(taps_[packet.tap].get(), packet.bytes.data(), packet.bytes.size()) < 0)
+  octets::write16(packet.bytes.all(), kTagIndexOffset, index);
+  if (::write(taps_[packet.tap].get(), packet.bytes.all().data(), packet.bytes.all().size()) < 0)
     release.state = Release::kDropped;
   return release;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -11,9 +12,29 @@
 
 namespace tidegate::attach {
 
+// Memory that is not cleared first.
+class PacketBytes {
+ public:
+  PacketBytes() = default;
+  explicit PacketBytes(std::size_t room)
+      : memory_(std::make_unique_for_overwrite<std::byte[]>(room)), room_(room), size_(room) {}
+
+  [[nodiscard]] bool empty() const { return memory_ == nullptr; }
+  [[nodiscard]] std::size_t room() const { return empty() ? 0 : room_; }
+  [[nodiscard]] std::span<std::byte> all() const { return {memory_.get(), empty() ? 0 : size_}; }
+
+  // Gives away the first `size` bytes, and keeps as much room as it had. It copies them only if they are few.
+  [[nodiscard]] PacketBytes take(std::size_t size);
+
+ private:
+  std::unique_ptr<std::byte[]> memory_;
+  std::size_t room_ = 0;
+  std::size_t size_ = 0;
+};
+
 // A packet that the kernel has handed to the daemon.
 struct TakenPacket {
-  std::vector<std::byte> bytes;  // As the TAP gave them. Empty if there was no room to keep them.
+  PacketBytes bytes;  // As the TAP gave them. Empty if there was no room to keep them.
   PacketHeader header;           // An end that does not pay here is kNoAddress.
   Origin origin{};
   CapId cap = 0;
@@ -68,7 +89,7 @@ class Taps {
 
   [[nodiscard]] absl::Status make(Tap tap);
   [[nodiscard]] bool is_up(const std::string& name) const;
-  [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::span<const std::byte> bytes);
+  [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::size_t size);
   Release& write_at(std::uint32_t place, TakenPacket& packet, CapId payer, bool marks_congestion,
                     Instant deadline);
   void note_read(Handover& handover);
@@ -83,7 +104,7 @@ class Taps {
   Detour* detour_;
   Fd any_socket_;  // For asking about devices.
   std::array<Fd, kTaps> taps_;
-  std::vector<std::byte> buffer_ = std::vector<std::byte>(std::size_t{128} << 10U);
+  PacketBytes buffer_{std::size_t{68} << 10U};  // For the longest IP packet, and its link headers.
   std::deque<Handover*> lately_read_;  // Not free yet, as more segments of their packets may follow.
   std::uint32_t next_release_ = 0;
 };

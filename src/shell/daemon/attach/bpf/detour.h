@@ -86,14 +86,29 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
     call<BPF_FUNC_set_hash>(&packet, hash);
 }
 
+// The same for all packets of a TCP connection, if none of them can be a fragment. Otherwise 0.
+extern "C" [[gnu::noinline]] unsigned connection_of(__sk_buff* packet, FrameWords* words) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  alignas(8) std::array<std::byte, 8> ip;
+  std::uint32_t ports = 0;
+  const bool has_ports = frame.protocol == octets::kTcp && load(*packet, frame.ip_offset, ip) &&
+                         (octets::read8(ip, 0) >> 4U == 6 || !octets::may_be_cut(ip)) &&
+                         load(*packet, frame.ip_offset + frame.ip_header_bytes, ports);
+  return has_ports ? ports : 0;
+}
+
 // Returns kDrop if there is no room.
-[[nodiscard]] inline int hand_over(Packet& packet, const Frame& frame, Toll toll, CapId cap, bool may_draw) {
+[[nodiscard]] inline int hand_over(Packet& packet, Frame& frame, Toll toll, CapId cap, bool may_draw) {
   CapState* const state = state_of(cap);
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
-  // Not by the flow, as NAT may change that between two hooks at which its packets wait.
-  Detour& detour = wrapped_at(shared().detours,
-                              (hash_of(frame.member(toll.direction)) >> 48U) * shared().tap_threads >> 16U);
+  // Not by the flow, as NAT may change that between the two hooks at which its packets and its fragments wait.
+  // But one address's offloaded TCP can be too much for one thread.
+  const Tap tap = state->tap.get();
+  const std::uint64_t connection = tap == kWholeTap ? connection_of(&packet, words_of(frame)) : 0;
+  const std::uint64_t choice = scramble(hash_of(frame.member(toll.direction)) + connection);
+  Detour& detour = wrapped_at(shared().detours, (choice >> 48U) * shared().tap_threads >> 16U);
   const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
   const std::uint32_t hash = lasting_hash(packet);
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
@@ -104,7 +119,6 @@ inline void restore_hash(Packet& packet, std::uint32_t hash) {
   Handover& handover = wrapped_at(detour.handovers, index);
   if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
     return kDrop;
-  const Tap tap = state->tap.get();
   handover.packet.age = 0;
   Handover::Packet& held = handover.packet;
   held.origin.source = frame.header.source;

@@ -53,11 +53,13 @@ struct Frame {
     return direction == Direction::kEgress ? header.source : header.destination;
   }
 
-  // It covers only the addresses, so that fragments stay in order too.
+  [[nodiscard]] bool carries_tcp() const { return header.is_tcp() || wraps_tcp; }
+
+  // It covers no ports, so that fragments stay in order too. Other traffic does not follow TCP to its queue.
   [[nodiscard]] FlowHash flow(Direction direction) const {
     const std::uint64_t from = scramble(header.source.high ^ header.source.low);
     return (scramble(from ^ header.destination.high ^ header.destination.low) >> 48U) +
-           static_cast<unsigned>(direction);
+           static_cast<unsigned>(direction) + (carries_tcp() ? 2 : 0);
   }
 };
 
@@ -81,29 +83,39 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   frame.header.length = is_stated ? std::min(field + left_out, present) : present;
 }
 
-// `load` fills in an array with the start of the IP packet, of which `present` bytes are there.
+// As tcp_flow_of(), which a Frame needs no ports from.
+inline void look_for_tcp(const auto& load, unsigned protocol, bool may_be_quic, unsigned offset, Frame& frame) {
+  alignas(4) std::array<std::byte, 4> ports;
+  const bool is_quic = protocol == octets::kUdp && may_be_quic && load(offset, ports) && octets::is_quic(ports);
+  frame.header.tcp_flow = protocol == octets::kTcp || is_quic ? kSomeTcpFlow : kNotTcp;
+}
+
+// `load` fills in an array from an offset in the IP packet, of which `present` bytes are there.
 [[nodiscard]] inline bool parse_ipv4(const auto& load, std::uint32_t present, Frame& frame) {
   alignas(8) std::array<std::byte, octets::kIpv4HeaderBytes> ip;
-  if (!load(ip)) return false;
+  if (!load(0, ip)) return false;
   frame.header.source = load_address(Family::kIpv4, &ip[12]);
   frame.header.destination = load_address(Family::kIpv4, &ip[16]);
   frame.header.markable = (octets::read8(ip, 1) & 0x03U) != 0;
   frame.hop_limit = octets::read8(ip, 8);
   frame.ip_header_bytes = octets::ipv4_header_bytes(ip);
   frame.protocol = (octets::read16(ip, 6) & 0x3fffU) != 0 ? kFragment : octets::read8(ip, 9);
+  look_for_tcp(load, octets::read8(ip, 9), !octets::may_be_cut(ip) && frame.ip_header_bytes == ip.size(), ip.size(),
+               frame);
   set_length(frame, present, octets::read16(ip, 2), 0);
   return frame.header.length >= ip.size();
 }
 
 [[nodiscard]] inline bool parse_ipv6(const auto& load, std::uint32_t present, Frame& frame) {
   alignas(8) std::array<std::byte, octets::kIpv6HeaderBytes> ip;
-  if (!load(ip)) return false;
+  if (!load(0, ip)) return false;
   frame.header.source = load_address(Family::kIpv6, &ip[8]);
   frame.header.destination = load_address(Family::kIpv6, &ip[24]);
   frame.header.markable = (octets::read8(ip, 1) & 0x30U) != 0;
   frame.hop_limit = octets::read8(ip, 7);
   frame.ip_header_bytes = ip.size();
   frame.protocol = octets::read8(ip, 6);
+  look_for_tcp(load, frame.protocol, /*may_be_quic=*/true, ip.size(), frame);
   set_length(frame, present, octets::read16(ip, 4), ip.size());
   return true;
 }
@@ -123,7 +135,7 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
 }
 
 [[nodiscard]] inline bool has_plain_headers(const auto& context, const std::byte* ethernet) {
-  return has_bytes(context, ethernet, ETH_HLEN + octets::kIpv6HeaderBytes);
+  return has_bytes(context, ethernet, ETH_HLEN + octets::kIpv6HeaderBytes + 4);
 }
 
 // See remove_stray_tag().
@@ -137,9 +149,9 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
 // Requires has_plain_headers(). Returns false if it is not IP, or malformed.
 [[nodiscard]] inline bool parse_plain(const std::byte* ethernet, std::uint16_t type, std::uint32_t present,
                                       Frame& frame) {
-  const auto load = [words = reinterpret_cast<const std::uint32_t*>(ethernet + ETH_HLEN)](auto& into) {
+  const auto load = [words = reinterpret_cast<const std::uint32_t*>(ethernet + ETH_HLEN)](unsigned offset, auto& into) {
 #pragma unroll
-    for (unsigned i = 0; i < sizeof into / 4; ++i) reinterpret_cast<std::uint32_t*>(&into)[i] = words[i];
+    for (unsigned i = 0; i < sizeof into / 4; ++i) reinterpret_cast<std::uint32_t*>(&into)[i] = words[offset / 4 + i];
     return true;
   };
   if (type == ETH_P_IP) return parse_ipv4(load, present, frame);
@@ -195,11 +207,10 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
   if (link.type() != ETH_P_IP && link.type() != ETH_P_IPV6) return Content::kOther;
   frame.ip_offset = link.offset();
   frame.is_in_pppoe = link.has_pppoe();
-  const auto load_ip = [&](auto& into) { return load(packet, frame.ip_offset, into); };
+  const auto load_ip = [&](unsigned offset, auto& into) { return load(packet, frame.ip_offset + offset, into); };
   const std::uint32_t present = packet.len - frame.ip_offset;
   if (!(link.type() == ETH_P_IP ? parse_ipv4(load_ip, present, frame) : parse_ipv6(load_ip, present, frame)))
     return Content::kMalformed;
-  frame.header.tcp_flow = frame.protocol == octets::kTcp ? kSomeTcpFlow : kNotTcp;
   return packet.gso_size == 0 || charge_segments(packet, frame) ? Content::kIp : Content::kMalformed;
 }
 
