@@ -29,7 +29,7 @@ DELAY_STEP_SECONDS = 0.0002
 
 def link(router: Namespace, device: str, host: Namespace, number: int, subnet: str) -> None:
     cores = sum(1 << core for core in os.sched_getaffinity(0))
-    mask = ",".join(f"{cores >> shift & 0xffffffff:x}" for shift in range((cores.bit_length() - 1) // 32 * 32, -1, -32))
+    mask = cores.to_bytes((cores.bit_length() + 7) // 8, "big").hex(",", 4)
     router.shell(f"ip link add {device} up type veth peer name eth{number} netns {host.name}",
                  f"ip address add {subnet}.{number}.2/24 dev {device}")
     host.shell(f"ip link set eth{number} up", f"ip address add {subnet}.{number}.1/24 dev eth{number}")
@@ -51,7 +51,8 @@ class RouterBed:
                          f"ip address add 10.9.0.{2 + i}/24 dev hub")
             self.control.shell(f"ip link set port{i} up master hub")
             self.peer.shell(f"tc qdisc add dev eth{i} clsact")
-        for host, subnet, addresses in (self.peer, "10.1", [PEER]), (self.customer, "10.2", [LOADED, BYSTANDER]):
+        ends = (self.peer, "10.1", [PEER]), (self.customer, "10.2", [LOADED, BYSTANDER])
+        for host, subnet, addresses in ends:
             hops = " ".join(f"nexthop via {subnet}.{i}.2" for i in range(options.routers))
             host.shell(*(f"ip address add {address}/32 dev lo" for address in addresses),
                        f"ip route add default src {addresses[0]} {hops}",
@@ -96,9 +97,11 @@ class RouterBed:
             counts = []
             for _ in range(seconds + 1):
                 lines = pathlib.Path(f"/proc/{inside.pid}/net/dev").read_text().splitlines()
-                counts.append((time.monotonic(), sum(int(line.split()[1]) for line in lines if "eth" in line)))
+                received = sum(int(line.split()[1]) for line in lines if "eth" in line)
+                counts.append((time.monotonic(), received))
                 time.sleep(1)
-        return [8e-6 * (after[1] - before[1]) / (after[0] - before[0]) for before, after in zip(counts, counts[1:])]
+        return [8e-6 * (after[1] - before[1]) / (after[0] - before[0])
+                for before, after in zip(counts, counts[1:])]
 
     @contextlib.contextmanager
     def shaper(self, gbps: float) -> Iterator[None]:

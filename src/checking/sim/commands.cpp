@@ -39,11 +39,9 @@ struct RunArguments {
   bool trace = false;
 };
 
-const std::map<std::string, Family> kFamilies{{"storms", Family::kStorms},
-                                              {"loads", Family::kLoads},
-                                              {"ceilings", Family::kCeilings},
-                                              {"shapes", Family::kShapes},
-                                              {"zones", Family::kZones}};
+const std::map<std::string, Family> kFamilies{
+    {"storms", Family::kStorms}, {"loads", Family::kLoads}, {"ceilings", Family::kCeilings},
+    {"shapes", Family::kShapes}, {"zones", Family::kZones}, {"downloads", Family::kDownloads}};
 
 struct Schedules {
   std::string family = "storms";
@@ -58,8 +56,8 @@ struct Schedules {
   [[nodiscard]] Plan plan(std::uint64_t seed) const {
     Plan plan = random_plan(seed, kFamilies.at(family));
     plan.conditions.random_planner = random_planner;
-    for (scenario::Row& row : plan.scenario.rows) row.tcp = tcp;
-    plan.conditions.workers = workers;
+    for (scenario::Row& row : plan.scenario.rows) row.tcp |= tcp;
+    if (workers.count > 0 || workers.never_hold) plan.conditions.workers = workers;
     plan.conditions.shards = shards;
     if (slice_threads.count > 0) plan.conditions.slice_threads = slice_threads;
     plan.conditions.sink_jitter = sink_jitter;
@@ -238,7 +236,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
           "--family", target.family,
           "storms: many faults. loads: hard traffic, with few faults or none. ceilings: addresses with "
           "ceilings, through one storm. shapes: plain cases that once missed the floor. zones: storms on "
-          "zones, while the limits change")
+          "zones, while the limits change. downloads: TCP that backs off, on large caps")
       ->capture_default_str()
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,

@@ -63,6 +63,7 @@ void Core::send_batch() {
     world_.packets[packet.record].received_us = received_us;
     world_.marked_packets += packet.marked ? 1 : 0;
     check_order(packet.record);
+    if (world_.deliver) world_.deliver(packet.record, packet.marked);
   }
   batch_.clear();
 }

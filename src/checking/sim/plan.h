@@ -7,6 +7,7 @@
 
 #include "base/region.h"
 #include "scenario/scenario.h"
+#include "sim/downloads.h"
 #include "sim/world.h"
 #include "wire/levels.h"
 
@@ -61,6 +62,7 @@ struct Plan {
   std::vector<Mishap> mishaps;
   Conditions conditions;
   std::vector<Owed> owed;
+  std::vector<Download> downloads;  // To the first group.
 
   Level level = newest_level();
   std::uint32_t tolerated_dead = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "scenario/script.h"
+
 namespace tidegate::sim {
 namespace {
 
@@ -155,7 +157,45 @@ Plan zones_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan downloads_plan(std::uint64_t seed) {
+  Random random(seed, 7);
+  const auto servers = one_of<std::uint16_t>(random, {1, 4, 16});
+  const Rate cap = times(scenario::mbps(1000), random.log_between(1, 100));
+  Plan plan = healing_plan(random, {.servers = servers, .allocators = 3, .duration = 12s, .seed = seed});
+  plan.scenario.watched.clear();
+  plan.conditions.workers = {.count = one_of<std::size_t>(random, {1, 4}), .row_is_one_flow = true};
+  scenario::Script script(plan.scenario, "downloads");
+  script.add_group(std::string(kProbeGroup), cap);
+  const std::vector<std::uint16_t> carriers = random_carriers(random, servers);
+  Download download{.congestion = one_of(random, {Congestion::Kind::kCubic, Congestion::Kind::kBbr}),
+                    .round_trip = one_of<Duration>(random, {200us, 2ms, 20ms, 100ms}),
+                    .link = times(cap, random.between(2, 5)),
+                    .most_segments = 43};
+  const bool ecn = download.congestion == Congestion::Kind::kCubic && random.chance(0.3);
+  for (std::uint32_t flows = one_of(random, {1U, 8U, 64U}); download.row < flows; ++download.row) {
+    const std::uint16_t server = carriers[random.below(carriers.size())];
+    script.offer(0, {.start = 1us * random.below(10'000),
+                     .end = kForever,
+                     .bytes = 1500,
+                     .servers = {server},
+                     .ecn = ecn,
+                     .tcp = true});
+    plan.downloads.push_back(download);
+  }
+  if (cap < scenario::mbps(3000) && random.chance(0.5)) {
+    script.offer(0,
+                 {.start = 1s * random.below(2),
+                  .end = kForever,
+                  .rate = times(cap, random.between(0.1, 0.8)),
+                  .bytes = 1500,
+                  .servers = carriers},
+                 random.below(2));
+  }
+  return plan;
+}
+
 Plan plan_of(std::uint64_t seed, Family family) {
+  if (family == Family::kDownloads) return downloads_plan(seed);
   if (family == Family::kZones) return zones_plan(seed);
   if (family == Family::kShapes) return shapes_plan(seed);
   if (family == Family::kCeilings) return ceilings_plan(seed);

@@ -25,6 +25,8 @@ enum class Family : std::uint8_t {
   kShapes,
   // Storms on a region in zones, whose limits change meanwhile. Half begin by tolerating a dead zone.
   kZones,
+  // TCP that backs off fills the probe's cap of 1 to 100 Gbps, sometimes beside UDP. Nothing fails.
+  kDownloads,
 };
 
 // A region, its traffic and its faults. It ends with every fault repaired, unless it says otherwise.

@@ -149,6 +149,11 @@ std::string to_string(const Plan& plan) {
                     tidegate::to_string(group.limits.caps[0]), tidegate::to_string(group.limits.caps[1]));
   }
   for (const scenario::Row& row : plan.scenario.rows) text += to_string(row) + '\n';
+  if (plan.downloads.empty()) return text;
+  const Download& first = plan.downloads.front();
+  text += fmt::format("{} downloads by {}, with a round trip of {} ms\n", plan.downloads.size(),
+                      first.congestion == Congestion::Kind::kBbr ? "BBR" : "CUBIC",
+                      scenario::to_millis(first.round_trip));
   return text;
 }
 

@@ -56,6 +56,8 @@ class Simulation {
   void clear_costs();
   void watch_busiest_caps(const ConfigMachine& state);
   void play_traffic();
+  std::uint32_t offer(const scenario::TimedPacket& packet);
+  void start_downloads();
   void sample_slice_traffic();
   void collect_costs();
   void settle();
@@ -72,6 +74,7 @@ class Simulation {
   VersionCheck versions_;
   Excuses excuses_;
   Callers callers_;
+  std::optional<Senders> senders_;
   Outcome outcome_;
 };
 
@@ -85,6 +88,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
     if (plan_.import_at) world_.events.call_at(*plan_.import_at, [this] { callers_.import_bystanders(); });
     sample_slice_traffic();
+    if (!plan_.downloads.empty()) start_downloads();
     play_traffic();
     collect_costs();
     settle();
@@ -172,15 +176,33 @@ void Simulation::play_traffic() {
     const scenario::TimedPacket packet = schedule.packet();
     schedule.advance();
     world_.events.run_until(packet.at);
-    const scenario::Row& row = scenario.rows[packet.row];
-    ServerProcess& server = fleet_.server(packet.server);
-    world_.packets.push_back(record_of(packet));
-    server.offer(static_cast<std::uint32_t>(world_.packets.size() - 1), row.header(packet.bytes));
+    offer(packet);
     if (schedule.done() || schedule.packet().at != packet.at || schedule.packet().server != packet.server) {
-      server.notice_packets();
+      fleet_.server(packet.server).notice_packets();
     }
   }
   world_.events.run_until(scenario.duration);
+}
+
+std::uint32_t Simulation::offer(const scenario::TimedPacket& packet) {
+  const auto record = static_cast<std::uint32_t>(world_.packets.size());
+  world_.packets.push_back(record_of(packet));
+  PacketHeader header = plan_.scenario.rows[packet.row].header(packet.bytes);
+  if (header.is_tcp() && senders_) header.tcp_flow += packet.row;
+  fleet_.server(packet.server).offer(record, header);
+  return record;
+}
+
+void Simulation::start_downloads() {
+  senders_.emplace(world_.events, plan_.scenario, plan_.downloads,
+                   [this](const scenario::TimedPacket& packet) {
+                     const std::uint32_t record = offer(packet);
+                     fleet_.server(packet.server).notice_packets();
+                     return record;
+                   });
+  world_.deliver = [this](std::uint32_t record, bool is_marked) {
+    senders_->deliver(world_.packets[record].row, record, is_marked);
+  };
 }
 
 void Simulation::sample_slice_traffic() {

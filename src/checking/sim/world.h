@@ -160,7 +160,9 @@ class World {
   audit::History history;
   std::vector<audit::PacketRecord> packets;
   std::uint64_t marked_packets = 0;
-  std::uint64_t unread_packets = 0;  // That full sockets have dropped.
+
+  std::function<void(std::uint32_t record, bool is_marked)> deliver;  // If anybody answers packets.
+  std::uint64_t unread_packets = 0;                                   // That full sockets have dropped.
 
   SliceTraffic slice_traffic;
 

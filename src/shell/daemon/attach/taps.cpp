@@ -139,8 +139,7 @@ bool Taps::read(std::size_t most, std::vector<TakenPacket>& packets) {
         ++emptied;
         break;
       }
-      if (std::optional<TakenPacket> packet = describe(tap, size))
-        packets.push_back(*std::move(packet));
+      if (std::optional<TakenPacket> packet = describe(tap, size)) packets.push_back(*std::move(packet));
     }
   }
   return emptied == kTaps;

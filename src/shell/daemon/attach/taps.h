@@ -34,8 +34,8 @@ class PacketBytes {
 
 // A packet that the kernel has handed to the daemon.
 struct TakenPacket {
-  PacketBytes bytes;  // As the TAP gave them. Empty if there was no room to keep them.
-  PacketHeader header;           // An end that does not pay here is kNoAddress.
+  PacketBytes bytes;    // As the TAP gave them. Empty if there was no room to keep them.
+  PacketHeader header;  // An end that does not pay here is kNoAddress.
   Origin origin{};
   CapId cap = 0;
   FlowHash flow = 0;
@@ -105,7 +105,7 @@ class Taps {
   Fd any_socket_;  // For asking about devices.
   std::array<Fd, kTaps> taps_;
   PacketBytes buffer_{std::size_t{68} << 10U};  // For the longest IP packet, and its link headers.
-  std::deque<Handover*> lately_read_;  // Not free yet, as more segments of their packets may follow.
+  std::deque<Handover*> lately_read_;           // Not free yet, as more segments of their packets may follow.
   std::uint32_t next_release_ = 0;
 };
 

@@ -103,8 +103,8 @@ extern "C" [[gnu::noinline]] unsigned connection_of(__sk_buff* packet, FrameWord
   CapState* const state = state_of(cap);
   if (state == nullptr || !may_follow(*state, cap, may_draw)) return kDrop;
   const FlowHash flow = frame.flow(toll.direction);
-  // Not by the flow, as NAT may change that between the two hooks at which its packets and its fragments wait.
-  // But one address's offloaded TCP can be too much for one thread.
+  // Not by the flow, as NAT may change that between the two hooks at which its packets and its fragments
+  // wait. But one address's offloaded TCP can be too much for one thread.
   const Tap tap = state->tap.get();
   const std::uint64_t connection = tap == kWholeTap ? connection_of(&packet, words_of(frame)) : 0;
   const std::uint64_t choice = scramble(hash_of(frame.member(toll.direction)) + connection);

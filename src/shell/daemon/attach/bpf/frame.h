@@ -84,9 +84,11 @@ inline void set_length(Frame& frame, std::uint32_t present, std::uint32_t field,
 }
 
 // As tcp_flow_of(), which a Frame needs no ports from.
-inline void look_for_tcp(const auto& load, unsigned protocol, bool may_be_quic, unsigned offset, Frame& frame) {
+inline void look_for_tcp(const auto& load, unsigned protocol, bool may_be_quic, unsigned offset,
+                         Frame& frame) {
   alignas(4) std::array<std::byte, 4> ports;
-  const bool is_quic = protocol == octets::kUdp && may_be_quic && load(offset, ports) && octets::is_quic(ports);
+  const bool is_quic =
+      protocol == octets::kUdp && may_be_quic && load(offset, ports) && octets::is_quic(ports);
   frame.header.tcp_flow = protocol == octets::kTcp || is_quic ? kSomeTcpFlow : kNotTcp;
 }
 
@@ -100,8 +102,8 @@ inline void look_for_tcp(const auto& load, unsigned protocol, bool may_be_quic, 
   frame.hop_limit = octets::read8(ip, 8);
   frame.ip_header_bytes = octets::ipv4_header_bytes(ip);
   frame.protocol = (octets::read16(ip, 6) & 0x3fffU) != 0 ? kFragment : octets::read8(ip, 9);
-  look_for_tcp(load, octets::read8(ip, 9), !octets::may_be_cut(ip) && frame.ip_header_bytes == ip.size(), ip.size(),
-               frame);
+  look_for_tcp(load, octets::read8(ip, 9), !octets::may_be_cut(ip) && frame.ip_header_bytes == ip.size(),
+               ip.size(), frame);
   set_length(frame, present, octets::read16(ip, 2), 0);
   return frame.header.length >= ip.size();
 }
@@ -149,9 +151,11 @@ inline void look_for_tcp(const auto& load, unsigned protocol, bool may_be_quic, 
 // Requires has_plain_headers(). Returns false if it is not IP, or malformed.
 [[nodiscard]] inline bool parse_plain(const std::byte* ethernet, std::uint16_t type, std::uint32_t present,
                                       Frame& frame) {
-  const auto load = [words = reinterpret_cast<const std::uint32_t*>(ethernet + ETH_HLEN)](unsigned offset, auto& into) {
+  const auto load = [words = reinterpret_cast<const std::uint32_t*>(ethernet + ETH_HLEN)](unsigned offset,
+                                                                                          auto& into) {
 #pragma unroll
-    for (unsigned i = 0; i < sizeof into / 4; ++i) reinterpret_cast<std::uint32_t*>(&into)[i] = words[offset / 4 + i];
+    for (unsigned i = 0; i < sizeof into / 4; ++i)
+      reinterpret_cast<std::uint32_t*>(&into)[i] = words[offset / 4 + i];
     return true;
   };
   if (type == ETH_P_IP) return parse_ipv4(load, present, frame);
@@ -207,7 +211,9 @@ inline void look_for_tcp(const auto& load, unsigned protocol, bool may_be_quic, 
   if (link.type() != ETH_P_IP && link.type() != ETH_P_IPV6) return Content::kOther;
   frame.ip_offset = link.offset();
   frame.is_in_pppoe = link.has_pppoe();
-  const auto load_ip = [&](unsigned offset, auto& into) { return load(packet, frame.ip_offset + offset, into); };
+  const auto load_ip = [&](unsigned offset, auto& into) {
+    return load(packet, frame.ip_offset + offset, into);
+  };
   const std::uint32_t present = packet.len - frame.ip_offset;
   if (!(link.type() == ETH_P_IP ? parse_ipv4(load_ip, present, frame) : parse_ipv6(load_ip, present, frame)))
     return Content::kMalformed;
