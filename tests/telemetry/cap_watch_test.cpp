@@ -104,18 +104,25 @@ TEST_F(Conditions, OnlyNotableDropsAreTheProviders) {
   EXPECT_THAT(logged(), ElementsAre("g2+0"));
 }
 
+// Twice its cap of 1,000 bytes a second.
+CapRate flood(Serial serial, std::uint64_t slice_lag, std::uint64_t no_lease = 0, std::uint64_t unsent = 0) {
+  CapSum sum{{.key = key_of(serial, Direction::kIngress), .offered = 2000, .cap = Rate{8000}}};
+  sum.line.forwarded = 1000 - slice_lag - no_lease - unsent;
+  sum.line.unsent = unsent;
+  sum.line.dropped[static_cast<std::size_t>(DropCause::kOverCap)] = 1000;
+  sum.line.dropped[static_cast<std::size_t>(DropCause::kSliceLag)] = slice_lag;
+  sum.line.dropped[static_cast<std::size_t>(DropCause::kNoLease)] = no_lease;
+  return rate_of(sum.line.key, sum, sum.traffic());
+}
+
+TEST_F(Conditions, SlicesThatLagHideNoOtherLossAndAddToNone) {
+  pass(1, {{flood(1, 50, 15, 10)}, {flood(2, 10, 15)}});
+  ASSERT_THAT(logged(), ElementsAre("g1+0", "g1+0", "g2+0"));
+  EXPECT_EQ(log.after({}, 2).at(1)->event().condition().cause(), "no_lease");
+}
+
 TEST_F(Conditions, SlicesThatGiveAFullCapItsFloorRaiseNoEventOfTheProviders) {
-  const auto flood = [](Serial serial, std::uint64_t forwarded, Cause cause) {
-    return Record{{.key = key_of(serial, Direction::kIngress),
-                   .cap = Rate{8000},
-                   .offered = 2000,
-                   .forwarded = forwarded,
-                   .dropped = 2000 - forwarded,
-                   .dropped_below_cap = 1000 - forwarded,
-                   .cause_below_cap = cause,
-                   .full = true}};
-  };
-  pass(1, {flood(1, 960, Cause::kSliceLag), flood(2, 890, Cause::kSliceLag), flood(3, 960, Cause::kNoLease)});
+  pass(1, {{flood(1, 40)}, {flood(2, 110)}, {flood(3, 0, 40)}});
   const auto has_begun = [&](Serial serial) {
     return log.is_open(condition_id(wire::Condition::PROVIDER_DROPS, key_of(serial, Direction::kIngress)));
   };

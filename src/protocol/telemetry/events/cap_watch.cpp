@@ -15,10 +15,12 @@ ConditionId unknown_id(NodeId server) {
 }
 
 // Slices never fill every second of a cap exactly, least of all a small one's.
+bool may_lag(const CapRate& cap) {
+  return cap.full && 8.0 * cap.forwarded >= kFloor * cap.cap.bits_per_second;
+}
+
 bool loses_below_cap(const CapRate& cap) {
-  const bool has_floor = 8.0 * cap.forwarded >= kFloor * cap.cap.bits_per_second;
-  if (cap.full && has_floor && cap.cause_below_cap == Cause::kSliceLag) return false;
-  return static_cast<double>(cap.dropped_below_cap) > kNotableLoss * static_cast<double>(cap.offered);
+  return may_lag(cap) ? cap.cause_beside_lag.has_value() : is_notable(cap.dropped_below_cap, cap.offered);
 }
 
 wire::Condition figures_of(const CapRate& rate, wire::Condition::Kind kind) {
@@ -29,8 +31,8 @@ wire::Condition figures_of(const CapRate& rate, wire::Condition::Kind kind) {
   condition.set_dropped(rate.dropped * 8);
   condition.set_dropped_below_cap(rate.dropped_below_cap * 8);
   condition.set_shadow(rate.shadow);
-  if (kind == wire::Condition::PROVIDER_DROPS && rate.cause_below_cap)
-    condition.set_cause(std::string(to_string(*rate.cause_below_cap)));
+  const std::optional<Cause> cause = may_lag(rate) ? rate.cause_beside_lag : rate.cause_below_cap;
+  if (kind == wire::Condition::PROVIDER_DROPS && cause) condition.set_cause(std::string(to_string(*cause)));
   return condition;
 }
 

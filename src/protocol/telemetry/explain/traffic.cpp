@@ -49,9 +49,7 @@ std::optional<Cause> Traffic::main_cause() const {
 }
 
 std::optional<Cause> Traffic::leading_cause() const {
-  return static_cast<double>(dropped_below_cap()) > kNotableLoss * static_cast<double>(offered)
-             ? below_cap().main_cause()
-             : main_cause();
+  return is_notable(dropped_below_cap(), offered) ? below_cap().main_cause() : main_cause();
 }
 
 void Traffic::add(const Traffic& other) {

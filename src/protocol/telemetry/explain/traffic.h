@@ -51,6 +51,10 @@ inline constexpr std::array kCauses = {Cause::kOverCap,  Cause::kBlocked,  Cause
 // Drops below the cap are notable, and make an event, once they are over this part of what was offered.
 inline constexpr double kNotableLoss = 0.01;
 
+[[nodiscard]] constexpr bool is_notable(std::uint64_t dropped, std::uint64_t offered) {
+  return static_cast<double>(dropped) > kNotableLoss * static_cast<double>(offered);
+}
+
 // In bytes. In shadow mode `dropped` is what enforcing would have dropped. All were counted, but for the
 // drops by kFullSocket, which are an estimate and not among the offered bytes.
 struct Traffic {

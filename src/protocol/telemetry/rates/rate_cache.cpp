@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kRestPerLine = 4us;
 constexpr Duration kKeptFor = 20s;
-// Older sweeps are kept up to this many caps, or 160 MB. That holds one whole sweep of the largest region.
+// Older sweeps are kept up to this many caps, or 180 MB. That holds one whole sweep of the largest region.
 constexpr std::size_t kMostCapsKept = 2'500'000;
 
 }  // namespace

@@ -65,6 +65,8 @@ void CapSum::take_labels(const CapSecond& judged) {
 CapRate rate_of(Key key, const CapSum& sum, const Traffic& traffic) {
   const ExplainedSecond second{.traffic = traffic, .shadow = sum.line.shadow};
   const Traffic real = second.real_drops();
+  Traffic beside_lag = real.below_cap();
+  beside_lag.dropped_by(Cause::kSliceLag) = 0;
   return {.key = key,
           .cap = sum.line.cap,
           .offered = second.traffic.offered,
@@ -74,6 +76,8 @@ CapRate rate_of(Key key, const CapSum& sum, const Traffic& traffic) {
           .shadow_dropped = second.shadow_drops().all_dropped(),
           .cause = (real.all_dropped() > 0 ? real : second.traffic).main_cause(),
           .cause_below_cap = real.below_cap().main_cause(),
+          .cause_beside_lag =
+              is_notable(beside_lag.all_dropped(), traffic.offered) ? beside_lag.main_cause() : std::nullopt,
           .servers = static_cast<std::uint16_t>(sum.servers),
           .shadow = sum.line.shadow,
           .full = is_full(sum.line, second.traffic)};

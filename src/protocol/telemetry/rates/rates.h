@@ -47,6 +47,7 @@ struct CapRate {
   std::uint64_t shadow_dropped = 0;  // Forwarded all the same, and not among `dropped`.
   std::optional<Cause> cause;        // Of most drops or, if there are none, of most that shadow mode spared.
   std::optional<Cause> cause_below_cap;
+  std::optional<Cause> cause_beside_lag;  // Likewise without kSliceLag, if what is left is notable.
   std::uint16_t servers = 0;
   bool shadow = false;
   bool full = false;  // The cap itself held traffic back.
