@@ -69,6 +69,15 @@ TEST_F(Explain, WithoutAMajority) {
   EXPECT_EQ(ingress()["servers"][0]["lease"], "headless");
 }
 
+TEST_F(Explain, AReplicaThatHasNotCaughtUpDeniesNoGroup) {
+  fault({"kill", "a2"});
+  run({"group", "set", "late", "--cap", "10Mbps"});
+  fault({"kill", "a0 a1"});
+  fault({"start", "a2"});
+  for (int i = 0; i < 100 && !get("/v1/rates", {}, 2).contains("groups"); ++i) sleep_for(100ms);
+  EXPECT_THAT(get("/v1/explain/late", {}, 2).dump(), HasSubstr("yet to catch up"));
+}
+
 TEST_F(Explain, AFullSocket) {
   ASSERT_TRUE(set_cap(Rate{10'000'000'000}));
   fault({"pause", "s0"});

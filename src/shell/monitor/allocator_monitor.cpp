@@ -240,8 +240,11 @@ class AllocatorMonitor final : public Monitor {
   void explain_holder(const Subject& subject, const wire::Answer::Holder& holder,
                       std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
     thread_.visit_node(
-        [=](Instant, AllocatorNode& node) -> absl::StatusOr<std::vector<ExplainedStay>> {
-          TIDEGATE_ASSIGN(ExplainedGroup group, subject.find(node.config(), holder, span));
+        [=](Instant now, AllocatorNode& node) -> absl::StatusOr<std::vector<ExplainedStay>> {
+          absl::StatusOr<ExplainedGroup> found = subject.find(node.config(), holder, span);
+          if (absl::IsNotFound(found.status()) && !node.serving(now))
+            return absl::UnavailableError("this replica knows of no such group, but has yet to catch up");
+          TIDEGATE_ASSIGN(ExplainedGroup group, std::move(found));
           std::vector<ExplainedStay> stays =
               subject.find_elsewhere(node.config(), holder, span, group.limits.serial);
           stays.insert(stays.begin(), {std::move(group), {.span = span}});
