@@ -162,7 +162,7 @@ TEST_F(Observers, KeepACapFullThatLosesMostOfItsRoomInAnOutage) {
               ElementsAre(Episode{(from + 5) * 1000}));
 }
 
-TEST_F(Observers, KnownIssueMissNothingOfAServerThatIsRestartedInOrder) {
+TEST_F(Observers, MissNothingOfAServerThatIsRestartedInOrder) {
   const telemetry::Second from = region.now();
   region.offer(server_id(0), kFlood);
   region.stop(server_id(2));
@@ -170,8 +170,7 @@ TEST_F(Observers, KnownIssueMissNothingOfAServerThatIsRestartedInOrder) {
   start(server_id(2));
   run(20s);
   EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
-  known_issue::fails("maintenance-looks-unknown",
-                     [&] { EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre()); });
+  EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre());
 }
 
 TEST_F(Observers, MissNothingOfARemovedServerWhoseProcessStartsAgain) {
@@ -188,7 +187,21 @@ TEST_F(Observers, MissNothingOfARemovedServerWhoseProcessStartsAgain) {
   EXPECT_EQ(logged(traffic_unknown(2)), before);
 }
 
-TEST_F(Observers, MissOnlyTheLastSecondsOfAServerThatStaysStopped) {
+TEST_F(Observers, TellOfTheLastSecondsOfAServerThatStaysStopped) {
+  const telemetry::Second from = region.now();
+  region.offer(server_id(2), kFlood);
+  run(1s);
+  region.stop(server_id(2));
+  run(40s);
+  EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre());
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000, (from + 2) * 1000}));
+  EXPECT_FALSE(log.after(log.before_last(1), 1).at(0)->event().condition().uncertain());
+}
+
+TEST_F(Observers, MissOnlyTheLastSecondsOfAVeryBusyServerThatStaysStopped) {
+  for (telemetry::Serial serial = 1; serial <= 5000; ++serial)
+    region.offer(server_id(2), telemetry::passing(telemetry::key_of(serial, Direction::kIngress), 1000));
+  run(10s);
   const telemetry::Second stopped = region.now();
   region.stop(server_id(2));
   run(40s);
@@ -205,6 +218,16 @@ TEST_F(Observers, WaitForACrashedServerOnlyUntilItIsBack) {
   EXPECT_THAT(logged(kFull), ElementsAre(Episode{from * 1000}));
   run(12s);
   EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre(Episode{from * 1000, (from + 5) * 1000}));
+}
+
+// Until then it may be cut off, and have records that date the beginning earlier.
+TEST_F(Observers, KnownIssueAreNotDelayedByADeadServer) {
+  kill(server_id(2));
+  region.offer(server_id(0), kFlood);
+  Duration delay{};
+  for (; !log.is_open(kFull) && delay < 40s; delay += 100ms) run(100ms);
+  ASSERT_LE(delay, 32s);
+  known_issue::fails("maintenance-looks-unknown", [&] { EXPECT_LE(to_seconds(delay), 5); });
 }
 
 TEST_F(Observers, ArePromptAgainOnceTheyHaveGivenADeadServerUp) {
@@ -457,7 +480,21 @@ TEST_F(CutServer, SplitsNoEpisode) {
 TEST_F(CutServer, ThatStaysAwayLongHasItsTrafficCalledUnknown) {
   flood_through_a_cut_of(60s);
   EXPECT_THAT(logged(traffic_unknown(0)), ElementsAre(Episode{(began - 1) * 1000, (began + 59) * 1000}));
-  EXPECT_THAT(logged(kFull), ElementsAre(Episode{(began + 59) * 1000, (began + 65) * 1000}));
+  EXPECT_THAT(logged(kFull), ElementsAre(Episode{began * 1000, (began + 65) * 1000}));
+}
+
+TEST_F(CutServer, ThatStaysAwayLongHasItsDropsToldAsItReturns) {
+  telemetry::Line starved{.key = kFlood.key, .offered = 500, .cap = kFlood.cap};
+  starved.dropped[static_cast<std::size_t>(DropCause::kNoLease)] = starved.offered;
+  cut(server_id(0), true);
+  region.offer(server_id(0), starved);
+  run(5s);
+  region.stop_traffic();
+  run(200s);
+  cut(server_id(0), false);
+  run(3s);
+  EXPECT_THAT(logged(condition_id(wire::Condition::PROVIDER_DROPS, kFlood.key)),
+              ElementsAre(Episode{began * 1000, (began + 5) * 1000}));
 }
 
 // Only a0 runs.

@@ -34,6 +34,7 @@ class Conditions : public testing::Test {
   void elect() { watch.emplace(log, level, present); }
 
   [[nodiscard]] Rates sweep(Second second) {
+    ++sweeps;
     Rates rates{.second = second};
     for (const NodeId server : {server_id(0), server_id(1), server_id(2)}) {
       if (!away.contains(server) && !lost.contains({server, second})) continue;
@@ -80,6 +81,7 @@ class Conditions : public testing::Test {
 
   Level level = newest_level();
   Second present = kStart;
+  int sweeps = 0;
   std::map<Second, std::vector<Record>> records;
   std::set<std::pair<NodeId, Second>> lost;
   std::set<NodeId> away;
@@ -157,6 +159,29 @@ TEST_F(Conditions, ARunningServerThatIsMissingHoldsOpenOnlyWhatBeganBefore) {
   pass(2, {{full(1)}});
   pass(kEasesAfter);
   EXPECT_THAT(logged(), ElementsAre("g1+0", "+50", "g2+50?", "g2-53?", "-113", "g1-115"));
+}
+
+TEST_F(Conditions, AServerThatReturnsLateAddsOnlyWhatFollowsEachCapsLastEvent) {
+  pass(5);
+  away = {kServer};
+  pass(2, {{full(1)}, {full(2)}});
+  pass(20);
+  pass(2, {{full(2), server_id(1)}});
+  pass(40);
+  away.clear();
+  pass(2 * kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("+5", "g2+27?", "g2-29?", "g1+5?", "g1-7?", "-69"));
+}
+
+TEST_F(Conditions, AServerThatReturnsWithoutItsRecordsCostsFewSweeps) {
+  pass(1);
+  away = {kServer};
+  for (Second second = 0; second < 200; ++second) lost.emplace(kServer, present + second);
+  pass(200);
+  away.clear();
+  sweeps = 0;
+  pass(1);
+  EXPECT_EQ(sweeps, 3);
 }
 
 TEST_F(Conditions, AReportThatIsLostIsMadeAgainAndOneThatIsLateIsIgnored) {

@@ -56,11 +56,11 @@ struct FleetServer {
   bool vouched = false;
   std::uint64_t applied_version = 0;
   std::uint64_t prepared_version = 0;  // Lower while it is still building an import's table.
-  std::uint64_t recorded_version = 0;  // It does not go back behind this after a reboot.
+  std::uint64_t recorded_version = 0;  // That its disk has. See is_binding().
   Override override;
   Duration idle{};  // How long it has been cordoned with no packet arriving.
   bool disk_fails = false;
-  std::string port_fault;  // As the server has sent it.
+  std::string port_fault;  // Any bytes. Empty while its ports are sound.
   OutagePolicy policy_in_use = OutagePolicy::kStop;
   std::optional<Level> newest_level;  // That its program knows, if it has been heard lately.
   bool is_reached = false;            // By any replica, as far as each has lately said.

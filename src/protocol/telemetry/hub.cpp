@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "lease/terms.h"
 #include "telemetry/billing/recovery/run_announcer.h"
+#include "telemetry/events/cap_watch.h"
 #include "telemetry/events/unknown_traffic.h"
 #include "telemetry/explain/other_ends.h"
 #include "wire/features.h"
@@ -147,6 +148,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
     } else if (from.role == Role::kServer && book_.is_whole()) {
       const wire::Answer::Statements& list = message.answer().statements();
       if (list.has_foreign_usage()) foreign_usage_.note(from, list.foreign_usage());
+      for (const auto& [second, rates] : list.last_seconds()) left_seconds_[{second, from}] = rates;
       bookkeeper_.receive(now, from, message.answer());
     }
   });
@@ -190,6 +192,11 @@ void Hub::tick(Instant now) {
   if (now < next_flush_) return;
   next_flush_ = now + kFlushInterval;
   rates_.forget_unused(now);
+  if (clock_.is_set()) {
+    std::erase_if(left_seconds_, [&](const auto& left) {
+      return left.first.first < clock_.second_at(now) - kLongestBacklog;
+    });
+  }
   flush();
 }
 
@@ -251,7 +258,7 @@ Inquiry Hub::to_servers(const wire::Question& question) const {
 }
 
 SweepOrder Hub::sweep_of(Instant now, Second second, bool only_losing) const {
-  return {second, servers_, silent_, only_losing, horizon_at(now)};
+  return {second, servers_, silent_, only_losing, horizon_at(now), &left_seconds_};
 }
 
 void Hub::explain(Instant now, Serial serial, Span span, Done<Explanation> done) {

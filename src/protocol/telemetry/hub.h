@@ -192,6 +192,7 @@ class Hub {
   Second busiest_asked_ = 0;  // The newest second at that time.
   std::vector<Done<Busiest>> awaiting_busiest_;
   RateCache rates_;
+  LeftSeconds left_seconds_;
 };
 
 }  // namespace tidegate::telemetry

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "telemetry/explain/ceilings.h"
+#include "telemetry/rates/sweep.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -430,7 +431,13 @@ void Recorder::urge_replicas(Instant now, bool with_statements) {
     wire::Question::Statements question;
     question.set_after(until);
     wire::Answer answer;
-    if (with_statements) survive(complain_, [&] { answer = statements_for(replica, question); });
+    if (with_statements) {
+      survive(complain_, [&] {
+        answer = statements_for(replica, question);
+        if (answer.has_statements())
+          add_last_seconds(statements_.until(), log_, *answer.mutable_statements());
+      });
+    }
     answer.mutable_statements()->set_urgent(true);
     send_answer(outbox_, replica, 0, std::move(answer));
   }

@@ -20,9 +20,6 @@ constexpr std::size_t kLinesPerQuestion = 25;
 // Sweeps may follow each other at once until they owe this much rest, which is the time between two looks.
 constexpr Duration kRestDeferred = 100ms;
 
-// If more conditions begin and end than may be logged, it lags by this much at most.
-constexpr Second kLongestBacklog = 300;
-
 // Saving takes every replica, or half of the witnesses. A report that waited in the log for them would hold
 // up the next leader's reads.
 bool can_save(const FleetStatus& fleet) {
@@ -84,7 +81,7 @@ void Observer::watch_caps(const Look& seen, telemetry::Hub& hub) {
     if (server.state == ServerState::kJoining) term_->joining.insert(server.id);
   }
   const Second lag = horizon - term_->watch.next();
-  if (lag > kLongestBacklog && allowance_ < kObservationsPerSecond) {
+  if (lag > telemetry::kLongestBacklog && allowance_ < kObservationsPerSecond) {
     term_->watch.skip_to(horizon);
   } else if (lag > telemetry::kDetailRetention) {
     term_->watch.skip_to(horizon - telemetry::kDetailRetention + telemetry::kInterval);

@@ -54,9 +54,8 @@ CapWatch::CapWatch(const EventLog& log, Level level, Second horizon)
   others_until_ = std::min(resumed_at_ + kMarkStep, horizon);
   next_ = ahead_ = resumed_at_ - kEasesAfter;
   last_unknown_ = next_ - 1;
-  absl::erase_if(told_until_, [&](const auto& told) { return told.second <= next_; });
   for (const ConditionId id : log.open_conditions()) {
-    const Second since = told_until_.contains(id) ? told_until_.at(id) : next_;
+    const Second since = told_until_.contains(id) ? std::max(told_until_.at(id), next_) : next_;
     if (is_about_traffic(id))
       open_[id] = {.since = since, .last = since, .is_inherited = true, .is_assumed = true};
   }
@@ -107,9 +106,10 @@ bool CapWatch::take(const Rates& rates, Second horizon, const std::set<NodeId>& 
   if (awaits_a_server(rates) && (++sweeps_awaited_ < kLeastSweepsAwaited || horizon < second + kAwaitedFor))
     return false;
   sweeps_awaited_ = 0;
+  if (turns_back(rates)) return true;
 
   for (const NodeId server : rates.unknown) {
-    last_unknown_ = second;
+    last_unknown_ = std::max(last_unknown_, second);
     see(unknown_id(server), second);
   }
   for (const CapRate& cap : rates.caps) {
@@ -119,7 +119,30 @@ bool CapWatch::take(const Rates& rates, Second horizon, const std::set<NodeId>& 
   end_eased(second, held_before(rates, running));
   ahead_ = std::max(ahead_, ++next_);
   absl::erase_if(left_to_judge_, [&](const auto& left) { return left.second < next_; });
+  if (next_ % kMarkStep == 0)
+    absl::erase_if(told_until_, [&](const auto& told) { return told.second < next_ - kLongestBacklog; });
   return true;
+}
+
+// Goes back when a server that was given up has a second again, and returns at the first that it has lost.
+// Returns whether it has done either.
+bool CapWatch::turns_back(const Rates& rates) {
+  const Second second = rates.second;
+  if (second < returned_at_) {
+    if (std::ranges::all_of(returned_, [&](NodeId server) { return rates.passed.contains(server); }))
+      next_ = returned_at_;
+  } else if (second > returned_at_ && last_unknown_ == second - 1) {
+    returned_.clear();
+    for (const auto& [id, open] : open_) {
+      const std::optional<NodeId> server = node_of(id);
+      if (!server || open.last != second - 1 || std::ranges::count(rates.unknown, *server) > 0) continue;
+      returned_.push_back(*server);
+      returned_at_ = second;
+      next_ = std::clamp(open.since, second - kLongestBacklog, next_);
+    }
+  }
+  if (next_ != second) ahead_ = next_;
+  return next_ != second;
 }
 
 // For a cap's condition that was last seen before the second that this returns, this one does not count as
@@ -156,7 +179,7 @@ void CapWatch::skip_to(Second second) {
   if (second <= next_) return;
   see(kAllUnknown, next_);
   see(kAllUnknown, second - 1);
-  last_unknown_ = second - 1;
+  last_unknown_ = std::max(last_unknown_, second - 1);
   next_ = second;
   ahead_ = std::max(ahead_, next_);
 }
@@ -176,7 +199,7 @@ void CapWatch::end_eased(Second second, Second held_before) {
   std::vector<std::pair<Second, ConditionId>> eased;
   for (auto& [id, open] : open_) {
     if (held_before != 0 && is_about_a_cap(id) && (open.is_assumed || open.last < held_before))
-      open.held = second;
+      open.held = std::max(open.held, second);
     if (second - std::max(open.last, open.held) >= kEasesAfter) eased.emplace_back(open.last, id);
   }
   std::ranges::sort(eased);
@@ -190,6 +213,7 @@ void CapWatch::end_eased(Second second, Second held_before) {
 }
 
 void CapWatch::add_event(ConditionId id, Second second, wire::Condition condition) {
+  told_until_[id] = second;
   if (!is_about_a_cap(id) && !tells_unknown_) return;
   condition.set_kind(kind_of(id));
   condition.set_subject(subject_of(id));

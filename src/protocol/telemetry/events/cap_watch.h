@@ -22,6 +22,9 @@ inline constexpr int kLeastSweepsAwaited = 10;
 // While nothing happens, the log's mark moves in steps of this length. A new leader reads them again.
 inline constexpr Second kMarkStep = 30;
 
+// It falls no further behind for the limit on events, nor for a server that returns.
+inline constexpr Second kLongestBacklog = 300;
+
 inline constexpr std::size_t kMostEventsPerReport = 1'000;
 
 // Derives the events about traffic from the seconds that servers have recorded, strictly in order.
@@ -31,6 +34,7 @@ inline constexpr std::size_t kMostEventsPerReport = 1'000;
 // replica watches, and however late, the same records give the same events.
 //
 // Where a server's record cannot be had, that is a condition too, and the caps' events nearby are uncertain.
+// If the server returns, those seconds are read again, for what comes after each condition's last event.
 class CapWatch {
  public:
   // The seconds before `horizon` have been recorded, here and below.
@@ -73,6 +77,7 @@ class CapWatch {
   [[nodiscard]] bool is_told(ConditionId id, Second second) const;
   [[nodiscard]] bool awaits_a_server(const Rates& rates) const;
   [[nodiscard]] Second held_before(const Rates& rates, const std::set<NodeId>& running) const;
+  bool turns_back(const Rates& rates);
   void look_ahead(const Rates& rates);
   void see(ConditionId id, Second second, const CapRate& cap = {});
   void end_eased(Second second, Second held_before);
@@ -86,8 +91,12 @@ class CapWatch {
   Second last_unknown_ = 0;
   int sweeps_awaited_ = 0;
   absl::flat_hash_map<ConditionId, Open> open_;
-  absl::flat_hash_map<ConditionId, Second> told_until_;  // The times of the log's events near the mark.
+  absl::flat_hash_map<ConditionId, Second> told_until_;  // When each recent condition last turned.
   std::deque<Unsaved> unsaved_;
+
+  // See turns_back().
+  std::vector<NodeId> returned_;
+  Second returned_at_ = 0;
 
   // See look_ahead().
   Second ahead_ = 0;

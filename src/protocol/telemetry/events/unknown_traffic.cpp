@@ -26,8 +26,10 @@ void find_unknown_traffic(Rates& rates, const std::vector<NodeId>& roster, Usage
   for (const auto& [server, account] : accounts) {
     const bool was_listed = account.removed == 0 || second <= account.removed;
     if (was_listed && second < account.served_until() &&
-        !std::ranges::binary_search(roster, server_id(server)) && may_have_run(server, account))
+        !std::ranges::binary_search(roster, server_id(server)) && may_have_run(server, account)) {
       rates.unknown.push_back(server_id(server));
+      rates.passed.insert(server_id(server));
+    }
   }
 }
 

@@ -63,7 +63,7 @@ struct Rates {
   std::vector<CapRate> caps;    // Sorted by key.
   std::uint64_t digest = 0;     // Of the caps. Two replicas that heard the same servers agree on it.
   bool is_early = false;        // Only later seconds will show whose loss some drops are.
-  std::set<NodeId> passed;      // Missing servers that have recorded later seconds.
+  std::set<NodeId> passed;      // Servers that will not come up with that second.
   std::vector<NodeId>
       unknown;  // Servers that are missing, or have left since, and may have run in that second.
 };

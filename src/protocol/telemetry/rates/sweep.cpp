@@ -134,12 +134,20 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
     return question;
   }
 
+  [[nodiscard]] const wire::Answer::Rates* left_by(NodeId server) const {
+    if (order_.left == nullptr) return nullptr;
+    const auto found = order_.left->find({order_.second, server});
+    return found == order_.left->end() ? nullptr : &found->second;
+  }
+
   void take(const Answers& answers) {
     for (auto entry = next_keys_.begin(); entry != next_keys_.end();) {
       auto& [server, key] = *entry;
       const auto heard = answers.find(server);
       if (heard != answers.end() && heard->second.answer.rates().recorded()) {
         key = take(heard->second.answer.rates(), key);
+      } else if (heard == answers.end() && left_by(server) != nullptr) {  // Its next process knows better.
+        take(*left_by(server), std::exchange(key, kEnd));
       } else if (key != kEnd) {
         rates_.missing.push_back(server);
         if (heard != answers.end() && heard->second.answer.rates().passed()) rates_.passed.insert(server);
@@ -152,12 +160,17 @@ class Sweep : public std::enable_shared_from_this<Sweep> {
 
   // Returns the key from which to ask that server next.
   Key take(const wire::Answer::Rates& answer, Key asked) {
+    const auto is_asked = [&](const Line& line) {
+      return line.key >= asked &&
+             (seeks_keys_ || wanted_.empty() || std::ranges::binary_search(wanted_, line.key));
+    };
     for (const Line& line : lines_in(answer.lines())) {
+      if (!is_asked(line)) continue;
       ++lines_;
       seeks_keys_ ? wanted_.push_back(line.key) : sums_[line.key].add(line, answer.socket_loss());
     }
     for (const Line& ceiling : lines_in(answer.ceilings())) {
-      if (const auto sum = sums_.find(ceiling.key); sum != sums_.end())
+      if (const auto sum = sums_.find(ceiling.key); sum != sums_.end() && is_asked(ceiling))
         sum->second.ceilings.push_back(ceiling);
     }
     if (answer.next_key() > asked) return std::min<Key>(answer.next_key(), kEnd);
@@ -227,7 +240,10 @@ struct Judging : std::enable_shared_from_this<Judging> {
   void go_on(Instant now) {
     if (around.size() == kSecondsAround) around.push_back(sums);
     if (around.size() > 2 * kSecondsAround) return finish(now);
-    const SweepOrder next{order.second - kSecondsAround + std::ssize(around), order.servers, order.silent};
+    const SweepOrder next{.second = order.second - kSecondsAround + std::ssize(around),
+                          .servers = order.servers,
+                          .silent = order.silent,
+                          .left = order.left};
     std::make_shared<Sweep>(gatherer, next, keys, std::bind_front(&Judging::take, shared_from_this()))
         ->go_on(now);
   }
@@ -348,6 +364,18 @@ wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
   if (!lines.empty()) answer.set_lines(pack(lines));
   if (!ceilings.empty()) answer.set_ceilings(pack(ceilings));
   return whole;
+}
+
+// The watch on caps is up to twice kSecondsAround behind, and judges by as many again.
+void add_last_seconds(Second until, ServerLog& log, wire::Answer::Statements& list) {
+  wire::Question::Rates question;
+  question.set_first_key(key_of(1, Direction::kIngress));
+  question.set_limit(kMostLinesPerAnswer / 4);
+  for (Second second = until - 4 * kSecondsAround; second < until; ++second) {
+    question.set_second(second);
+    const wire::Answer::Rates rates = answer_rates(question, log, /*servers=*/0).rates();
+    if (rates.recorded() && rates.next_key() == 0) (*list.mutable_last_seconds())[second] = rates;
+  }
 }
 
 }  // namespace tidegate::telemetry

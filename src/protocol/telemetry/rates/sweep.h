@@ -13,12 +13,16 @@
 // leases.
 namespace tidegate::telemetry {
 
+// The last seconds of servers that have stopped in order, which no sweep had time to ask for.
+using LeftSeconds = std::map<std::pair<Second, NodeId>, wire::Answer::Rates>;
+
 struct SweepOrder {
   Second second = 0;
   std::vector<NodeId> servers;
   std::set<NodeId> silent;   // Asked, but not waited for.
   bool only_losing = false;  // Only the caps that dropped or marked packets somewhere, or may be full.
   Second horizon = 0;        // The servers have recorded the seconds before this one.
+  const LeftSeconds* left = nullptr;
 };
 
 // Called when a sweep is done. `lines` counts the records that it asked for and received, as a measure of its
@@ -36,5 +40,9 @@ void judge_sums(Instant now, Gatherer& gatherer, const SweepOrder& order, CapSum
 // A server's answer to one question of a sweep, in a roster of so many `servers`. Throws StorageError.
 [[nodiscard]] wire::Answer answer_rates(const wire::Question::Rates& question, ServerLog& log,
                                         std::size_t servers);
+
+// Adds the seconds before `until` that a server leaves as it stops, but for very busy ones. Throws
+// StorageError.
+void add_last_seconds(Second until, ServerLog& log, wire::Answer::Statements& list);
 
 }  // namespace tidegate::telemetry
