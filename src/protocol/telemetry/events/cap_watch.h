@@ -16,8 +16,8 @@ namespace tidegate::telemetry {
 inline constexpr Second kEasesAfter = 10;
 
 // A second waits for a missing server until it is this old, and has been swept this often.
-inline constexpr Second kAwaitedFor = 2;
-inline constexpr int kLeastSweepsAwaited = 2;
+inline constexpr Second kAwaitedFor = 30;
+inline constexpr int kLeastSweepsAwaited = 10;
 
 // While nothing happens, the log's mark moves in steps of this length. A new leader reads them again.
 inline constexpr Second kMarkStep = 30;
