@@ -80,9 +80,10 @@ class OrderlyStop {
   std::uint64_t next_ticket_;
 
   Instant waits_until_;
+  wire::WitnessSet set_;
   std::set<NodeIndex> witnesses_;
   std::optional<Position> inherited_;
-  std::optional<Term> lowest_witnessed_;
+  std::map<NodeIndex, Term> first_terms_;
 };
 
 }  // namespace tidegate::consensus
