@@ -23,8 +23,7 @@ OrderlyStop::OrderlyStop(Instant now, std::uint64_t nonce, Log& log, Messenger& 
       messenger_(messenger),
       next_ticket_(nonce),
       waits_until_(now + kWaitForSponsor),
-      set_(witness_set_of(log.witnesses_entry(log.last_index()))),
-      witnesses_(members_of(set_)) {}
+      witnesses_(members_of(witness_set_of(log.witnesses_entry(log.last_index())))) {}
 
 void OrderlyStop::begin(Instant now) {
   // The disk has room for one name, and the last sponsor's word must be spent first.
@@ -79,14 +78,12 @@ void OrderlyStop::on_gate_answer(NodeIndex from, Index parted_at) {
 }
 
 void OrderlyStop::on_informed_witness(NodeIndex server, Term term) {
-  first_terms_.try_emplace(server, term);
+  if (witnesses_.contains(server)) lowest_witnessed_ = std::min(lowest_witnessed_.value_or(term), term);
 }
 
 std::optional<Index> OrderlyStop::inherited() const {
-  const auto has_seen_no_fence = [this](NodeIndex server) {
-    return first_terms_.contains(server) && first_terms_.at(server) / kEpoch <= inherited_->term / kEpoch;
-  };
-  if (!inherited_ || !half_of(set_, has_seen_no_fence)) return std::nullopt;
+  if (!inherited_ || !lowest_witnessed_ || *lowest_witnessed_ / kEpoch > inherited_->term / kEpoch)
+    return std::nullopt;
   return inherited_->index;
 }
 

@@ -80,10 +80,9 @@ class OrderlyStop {
   std::uint64_t next_ticket_;
 
   Instant waits_until_;
-  wire::WitnessSet set_;
   std::set<NodeIndex> witnesses_;
   std::optional<Position> inherited_;
-  std::map<NodeIndex, Term> first_terms_;
+  std::optional<Term> lowest_witnessed_;
 };
 
 }  // namespace tidegate::consensus
