@@ -142,10 +142,7 @@ void blame_overshoot(const Pooled& second, std::uint64_t socket_bytes, Line& lin
 void judge(const Around<Pooled>& seconds, const Doubts& doubts, Line& line) {
   if (!is_judged(line)) return;
   auto& dropped = line.dropped;
-  const bool starts_and_goes_on = seconds[kSecondsAround - 1].sum.offered == 0 &&
-                                  load(seconds[kSecondsAround + 1].sum) > load(line) &&
-                                  seconds[kSecondsAround + 1].sum.all_dropped() == 0;
-  if (stayed_under_cap(seconds) && !(starts_and_goes_on && presses_on_cap(seconds[kSecondsAround]))) {
+  if (stayed_under_cap(seconds)) {
     if (doubts.has_all_servers) dropped[kBurst] += std::exchange(dropped[kOverCap], 0);
     return;
   }
