@@ -599,3 +599,14 @@ A model that wrote none of these changes read every changed or removed check. It
 ## Guests that start
 
 `GuestFlow` began to send before its TAP was up. It now begins when the TAP is in its bridge, as [Linux's own drops in between](bugs/opening-port-bills-the-barriers-drops.md) are billed. A new test has the guest send before the daemon has seen its TAP, and asks for the same exact bill. The author of that fix made this change.
+
+## Events around long cuts and planned stops
+
+The author of the fixes made these changes.
+
+| test | change |
+| --- | --- |
+| `CutServer.ThatStaysAwayLongHasItsTrafficCalledUnknown` | The same unknown span. The episode must now begin at its true second, where it began at the server's return |
+| `Observers.MissOnlyTheLastSeconds*` | Its check now applies to a server with 5,000 busy caps. For one with few, `.TellOfTheLastSeconds*` allows no unknown second |
+| `Observers.MissNothingOfAServerThatIsRestartedInOrder` | An expected failure that became a plain test |
+| `Conditions.SlicesThatGiveAFullCapItsFloor*` | The same three cases, made from lines by `rate_of()` |

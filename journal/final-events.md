@@ -39,5 +39,5 @@ Real processes rolled from 0.5.0 to this release, back, and forwards to level 3,
 ## Cost
 
 I expected less code, and it is about 80 lines more: the unknown spans and the look ahead took the place of the guessing.
-A server's death delays all events about caps once, by up to 30 s. What a server drops in a cut of over 30 s gets `traffic_unknown`, where it used to get late events in parts.
+A server's death delays all events about caps once, by up to 30 s. What a server drops in a cut of over 30 s gets `traffic_unknown`, and [uncertain events once it is back](bugs/maintenance-looks-unknown.md#a-long-cut).
 After an outage, present events wait until the leader has caught up. Before level 3, each new leader waits again for a server that is down.

@@ -53,7 +53,14 @@ A record on the allocators' disks would have needed a new file, and done nothing
 - A process that has restarted knows nothing of the old one's packets, so their reserve ends after 10 s.
 - No reserve covers what a server never reported, or what no allocator could pass on before all were lost.
 
-**Options that were not built.**
+## The 8% that stay unused
+
+0.5.0 gave a lost server's reserve back after 10 s, so the 8% are a loss against it. They cannot be had back under a strict cap.
+
+Take a server that falls silent with B of a second's cap in its queue. It is dead in one history. In the other its link has stalled, and recovers in any later second. All other nodes have the same messages in both until then, so they send the same, and that must be at most 101% - B.
+Linux sets no limit to how long a shaper holds a packet, so no timeout ends this. Nor can the owner go by a smaller B than the most that the server could have queued, as the try above showed. The loss stays within the floor, and ends when the server is heard or removed.
+
+## Options that were not built
 
 | option | what stands against it |
 | --- | --- |

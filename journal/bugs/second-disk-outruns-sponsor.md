@@ -33,6 +33,15 @@ Each option was built, and played through the tests of consensus, `ScriptedZoneL
 **Why it was undone.** We had guessed that only writes would wait, as a leader drops dead witnesses within seconds. CI's storms seed 3910 showed otherwise. Two of six servers died while there was no leader, and two allocators then started without the third.
 They reached two thirds of the witnesses, so neither served, and all capped traffic stopped for what would have been five minutes. 0.5.0 recovers at once. The loss of one zone of three leaves exactly two thirds, and is far more likely than this bug.
 
+## A third, in `2f076d22`, which was undone too
+
+A word counted only with half of the witnesses, so that the usual majority of them voided it with no wait. The expected failure passed.
+But a replica leaves a word only when it reaches half of the witnesses or fewer, so this comes to almost no word at all. In all six seeds of `ScriptedZoneLoss.TheFloorIsOwed*` a full cap got 0% after an orderly restart, and in `.TrafficReturns*` nothing was forwarded.
+
+No other fraction helps. Let a word need the part w of the witnesses. An orderly restart beside fewer stops all capped traffic, and so does a start that reaches over half of them but no more than 1 - w, as it must wait.
+The first set is empty only at w = 0, and the second only from a half. Both have a majority of allocators, so both are owed the floor.
+
 ## Open
 
-`OrderlyStopTest.KnownIssueItsDisk*` keeps it. Left to try: a word that needs half of the witnesses, so that the usual majority of them voids it with no wait. An orderly restart would then stop traffic when over half of the witnesses are gone.
+`OrderlyStopTest.KnownIssueItsDisk*` keeps it. That argument leaves one way, which was not built: such a start serves leases at once, and only holds back changes for the five minutes.
+Its leader would have to be told, and keep the list of witnesses as it is meanwhile. With a quarter for w, a start without one zone of three would then refuse writes for five minutes, which is far more likely than this bug.

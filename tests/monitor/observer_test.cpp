@@ -173,6 +173,17 @@ TEST_F(Observers, MissNothingOfAServerThatIsRestartedInOrder) {
   EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre());
 }
 
+TEST_F(Observers, KnownIssueNorOfAnIdleOneThatIsBackAtOnce) {
+  for (int tenth = 0; tenth < 10; ++tenth) {
+    region.stop(server_id(2));
+    run(100ms);
+    start(server_id(2));
+    run(15s);
+  }
+  known_issue::fails("maintenance-looks-unknown",
+                     [&] { EXPECT_THAT(logged(traffic_unknown(2)), ElementsAre()); });
+}
+
 TEST_F(Observers, MissNothingOfARemovedServerWhoseProcessStartsAgain) {
   region.drain(server_id(2));
   run(10s);

@@ -109,6 +109,12 @@ TEST_F(WhoseLoss, KnownIssueAnOvershootThatFallsBackBeforeItFillsASecondIsTheSen
   known_issue::fails("early-overshoot-is-a-burst", [&] { EXPECT_EQ(percent, 0); });
 }
 
+// As a stream that opens with a key frame. It never backs off, and stays far under its cap.
+TEST_F(WhoseLoss, ABurstThatOpensALightStreamIsTheProvidersLoss) {
+  const Line start = second_of(10, 10, DropCause::kBurst, 0x111f'0000'0000'0000);
+  EXPECT_EQ(providers_percent({.key = kAcme}, start, second_of(25, 0)), 10);
+}
+
 TEST_F(WhoseLoss, AFirstSecondThatGetsTheFloorIsNotTheProvidersFault) {
   EXPECT_EQ(providers_percent(second_of(12, 0), second_of(92, 32, DropCause::kBurst), second_of(90, 0)), 0);
 }
