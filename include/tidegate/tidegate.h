@@ -272,7 +272,13 @@ typedef struct tidegate_buffer {
 
 typedef enum tidegate_format {
   TIDEGATE_PLAIN_IP, /* `bytes` starts at the IP header. */
-  TIDEGATE_VXLAN     /* `bytes` is the UDP payload. */
+  TIDEGATE_VXLAN,    /* `bytes` is the UDP payload. */
+
+  /* Ethernet frames on a link between the members and the outside. Only the end on the members' side pays.
+   * ARP, LACP and link-local traffic always pass, and frames that may hide IP, as MPLS does, are dropped. A
+   * worker may be given both in turn. Each call of `send` then has frames of one of them. */
+  TIDEGATE_FRAMES_FROM_MEMBERS,
+  TIDEGATE_FRAMES_TO_MEMBERS
 } tidegate_format;
 
 /* No callback gets more buffers at once. */

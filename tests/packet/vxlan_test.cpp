@@ -78,7 +78,7 @@ TEST(Vxlan, TellsArpOfTheUsualSizeFromAnyOther) {
   PacketHeader parsed;
   ASSERT_EQ(parse_vxlan(bytes_of(arp), parsed), PacketFault::kArp);
   EXPECT_EQ(parsed, header("198.51.100.7", "100.64.0.1", 28));
-  EXPECT_EQ(source_mac(bytes_of(arp)), 0x020000000105);
+  EXPECT_EQ(ethernet::source_mac(frame_in(bytes_of(arp))), 0x020000000105);
   for (std::size_t field = kVxlanOverhead; field < kVxlanOverhead + 8; ++field) {
     std::string odd = arp;
     odd[field] = 0x33;

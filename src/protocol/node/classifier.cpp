@@ -13,6 +13,7 @@ auto terms_in(const Lanes& lanes) {
 
 void Classifier::find_customers(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
   addresses_.classify(packets, charges);
+  keep_payers(packets, charges);
   const std::uint64_t exempt_slots = bulletin_.exempt_slots.get();
   if (exempt_slots == 0) return;
   for (Charge& charge : charges.first(packets.size())) {

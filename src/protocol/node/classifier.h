@@ -18,6 +18,7 @@ class Classifier {
   void classify(std::span<const PacketHeader> packets, std::span<Charge> charges) const {
     addresses_.classify(packets, charges);
     if (has_exemptions()) exempt(charges.first(packets.size()));
+    keep_payers(packets, charges);
   }
 
   [[nodiscard]] Charge charge_of(const PacketHeader& packet) const {
@@ -41,6 +42,13 @@ class Classifier {
   }
 
  private:
+  static void keep_payers(std::span<const PacketHeader> packets, std::span<Charge> charges) {
+    for (std::size_t i = 0; i < packets.size(); ++i) {
+      if (packets[i].payers == Payers::kSource) charges[i].destination = kNoGroup;
+      if (packets[i].payers == Payers::kDestination) charges[i].source = kNoGroup;
+    }
+  }
+
   void exempt(std::span<Charge> charges) const;
 
   const AddressTable& addresses_;

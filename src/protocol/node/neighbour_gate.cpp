@@ -23,7 +23,12 @@ std::optional<Instant> take_one(Instant now, Instant full_at, double bytes) {
 
 bool NeighbourGate::admit(Instant now, std::span<const std::byte> datagram, const PacketHeader& header,
                           const TunnelSource& from) {
-  const NeighbourSender sender{from.host, from.port, source_mac(datagram), header.source,
+  return admit_frame(now, frame_in(datagram), header, from);
+}
+
+bool NeighbourGate::admit_frame(Instant now, std::span<const std::byte> frame, const PacketHeader& header,
+                                const TunnelSource& from) {
+  const NeighbourSender sender{from.host, from.port, ethernet::source_mac(frame), header.source,
                                worker_.party_of(header)};
   if (header.source.family == Family::kIpv4) return senders_.admit(now, sender);
   return admit_discovery(now, header, sender);

@@ -31,6 +31,10 @@ class NeighbourGate {
   [[nodiscard]] bool admit(Instant now, std::span<const std::byte> datagram, const PacketHeader& header,
                            const TunnelSource& from);
 
+  // The same for an Ethernet frame, which need not have come in a tunnel.
+  [[nodiscard]] bool admit_frame(Instant now, std::span<const std::byte> frame, const PacketHeader& header,
+                                 const TunnelSource& from = {});
+
  private:
   [[nodiscard]] bool admit_discovery(Instant now, const PacketHeader& header, const NeighbourSender& sender);
 

@@ -11,48 +11,15 @@ namespace tidegate {
 namespace {
 
 using namespace octets;  // NOLINT(google-build-using-namespace): nearly every line uses it.
+using ethernet::kEtherArp;
+using ethernet::kEtherIpv4;
+using ethernet::kEtherIpv6;
 
 constexpr std::byte kValidIdentifierFlag{0x08};
-constexpr std::size_t kSourceMacOffset = 14;
-constexpr std::size_t kEtherTypeOffset = 20;
-constexpr unsigned kEtherIpv4 = 0x0800;
-constexpr unsigned kEtherArp = 0x0806;
-constexpr unsigned kEtherIpv6 = 0x86dd;
-constexpr unsigned kEtherCustomerVlan = 0x8100;
-constexpr unsigned kEtherServiceVlan = 0x88a8;
-constexpr unsigned kEtherOldServiceVlan = 0x9100;
-constexpr std::size_t kVlanTagBytes = 4;
-constexpr int kMaxVlanTags = 2;
-constexpr std::size_t kArpBytes = 28;
-constexpr unsigned kIcmpv6 = 58;
-constexpr unsigned kNeighbourSolicitation = 135;
-constexpr unsigned kNeighbourAdvertisement = 136;
-constexpr std::size_t kSolicitationBytes = 24;  // Without options. An advertisement has as many.
-constexpr unsigned kSourceLinkAddressOption = 1;
-constexpr unsigned kTargetLinkAddressOption = 2;
-constexpr unsigned kNonceOption = 14;
-constexpr unsigned kUnroutedHopLimit = 255;
+constexpr std::size_t kEtherTypeOffset = kVxlanOverhead - 2;
 constexpr unsigned kHopLimit = 64;
 constexpr unsigned kDiscardPort = 9;
 constexpr unsigned kPlainTcpSegment = 0x5010;  // No options, and only the ACK flag.
-
-bool is_vlan_tag(unsigned type) {
-  return type == kEtherCustomerVlan || type == kEtherServiceVlan || type == kEtherOldServiceVlan;
-}
-
-// RFC 826: a request or a reply, for IPv4 over Ethernet.
-PacketFault parse_arp(Bytes arp, PacketHeader& header, Scope network) {
-  if (arp.size() < kArpBytes) return PacketFault::kTruncated;
-  const unsigned operation = read16(arp, 6);
-  if (read16(arp, 0) != 1 || read16(arp, 2) != kEtherIpv4 || read8(arp, 4) != 6 || read8(arp, 5) != 4 ||
-      (operation != 1 && operation != 2)) {
-    return PacketFault::kNotIp;
-  }
-  header = {load_address(Family::kIpv4, &arp[14]).in(network),
-            load_address(Family::kIpv4, &arp[24]).in(network), kArpBytes};
-  const PacketFault fault = check_length(arp, kArpBytes);
-  return fault == PacketFault::kNone ? PacketFault::kArp : fault;
-}
 
 void build_ipv4(const PacketHeader& header, std::span<std::byte> ip) {
   write16(ip, 0, header.markable ? 0x4502 : 0x4500);
@@ -83,24 +50,11 @@ PacketFault parse_vxlan(Bytes datagram, PacketHeader& header) {
   if (datagram.size() < kVxlanOverhead) return PacketFault::kTruncated;
   // The RFC has receivers ignore the reserved bits.
   if ((datagram[0] & kValidIdentifierFlag) == std::byte{0}) return PacketFault::kNotVxlan;
-  const Scope network = scope_of(datagram);
-  Bytes rest = datagram.subspan(kEtherTypeOffset);
-  for (int tags = 0; tags <= kMaxVlanTags; ++tags) {
-    const unsigned type = read16(rest, 0);
-    if (type == kEtherIpv4) return parse_ipv4(rest.subspan(2), header, network);
-    if (type == kEtherIpv6) return parse_ipv6(rest.subspan(2), header, network);
-    if (type == kEtherArp) return parse_arp(rest.subspan(2), header, network);
-    if (!is_vlan_tag(type)) break;
-    if (rest.size() < kVlanTagBytes + 2) return PacketFault::kTruncated;
-    rest = rest.subspan(kVlanTagBytes);
-  }
-  return PacketFault::kNotIp;
+  return ethernet::parse(frame_in(datagram), header, scope_of(datagram));
 }
 
 std::size_t inner_offset(Bytes datagram) {
-  std::size_t type = kEtherTypeOffset;
-  while (is_vlan_tag(read16(datagram, type))) type += kVlanTagBytes;
-  return type + 2;
+  return kVxlanHeaderBytes + ethernet::payload_offset(frame_in(datagram));
 }
 
 NetworkId network_of(Bytes datagram) { return {datagram[4], datagram[5], datagram[6]}; }
@@ -109,32 +63,9 @@ std::array<std::byte, 8> vxlan_header(NetworkId network) {
   return {kValidIdentifierFlag, {}, {}, {}, network[0], network[1], network[2], {}};
 }
 
-std::uint64_t source_mac(Bytes datagram) {
-  return std::uint64_t{read16(datagram, kSourceMacOffset)} << 32U | read32(datagram, kSourceMacOffset + 2);
-}
-
 std::optional<Address> solicited_address(Bytes datagram) {
-  const std::size_t offset = inner_offset(datagram);
-  const Bytes ip = datagram.subspan(offset);
-  if (read16(datagram, offset - 2) != kEtherIpv6 || read8(ip, 24) != 0xff || read8(ip, 6) != kIcmpv6 ||
-      read16(ip, 4) < kSolicitationBytes || read8(ip, kIpv6HeaderBytes) != kNeighbourSolicitation) {
-    return std::nullopt;
-  }
-  return load_address(Family::kIpv6, &ip[kIpv6HeaderBytes + 8]).in(scope_of(datagram));
-}
-
-bool is_neighbour_discovery(Bytes datagram, const PacketHeader& header) {
-  constexpr std::size_t kWithoutOption = kIpv6HeaderBytes + kSolicitationBytes;
-  if (header.source.family != Family::kIpv6) return false;
-  if (header.length != kWithoutOption && header.length != kLongestNeighbourDiscovery) return false;
-  const Bytes ip = datagram.subspan(inner_offset(datagram));
-  if (read8(ip, 6) != kIcmpv6 || read8(ip, 7) != kUnroutedHopLimit) return false;
-  const unsigned type = read8(ip, kIpv6HeaderBytes);
-  const unsigned code = read8(ip, kIpv6HeaderBytes + 1);
-  if ((type != kNeighbourSolicitation && type != kNeighbourAdvertisement) || code != 0) return false;
-  if (header.length == kWithoutOption) return true;
-  const unsigned option = read8(ip, kWithoutOption);
-  return option == kSourceLinkAddressOption || option == kTargetLinkAddressOption || option == kNonceOption;
+  const std::optional<Address> address = ethernet::solicited_address(frame_in(datagram));
+  return address ? std::optional(address->in(scope_of(datagram))) : std::nullopt;
 }
 
 std::size_t inner_flow_hash(Bytes datagram) {

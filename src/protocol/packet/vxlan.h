@@ -6,10 +6,16 @@
 #include <optional>
 #include <span>
 
-#include "packet/ip.h"
+#include "packet/ethernet.h"
 
 // VXLAN (RFC 7348): 8 bytes of header, then an Ethernet frame without its checksum.
 namespace tidegate {
+
+inline constexpr std::size_t kVxlanHeaderBytes = 8;
+
+[[nodiscard]] inline std::span<const std::byte> frame_in(std::span<const std::byte> datagram) {
+  return datagram.subspan(kVxlanHeaderBytes);
+}
 
 // Reads a UDP payload. `header` is meaningful only on kNone and kArp.
 [[nodiscard]] PacketFault parse_vxlan(std::span<const std::byte> datagram, PacketHeader& header);
@@ -23,19 +29,15 @@ using NetworkId = std::array<std::byte, 3>;
 [[nodiscard]] NetworkId network_of(std::span<const std::byte> datagram);
 [[nodiscard]] std::array<std::byte, 8> vxlan_header(NetworkId network);
 
-// The source address of such a datagram's Ethernet frame.
-[[nodiscard]] std::uint64_t source_mac(std::span<const std::byte> datagram);
-
 // The address that such a datagram asks for, if it is an IPv6 neighbour solicitation (RFC 4861) to a
 // multicast address.
 [[nodiscard]] std::optional<Address> solicited_address(std::span<const std::byte> datagram);
 
-// The IP length of a neighbour solicitation or advertisement with one option of 8 bytes.
-inline constexpr std::size_t kLongestNeighbourDiscovery = 72;
-
-// Whether such a datagram is an IPv6 neighbour solicitation or advertisement that no router has forwarded,
-// and that has no room for a payload: its only option, if any, is a link-layer address or a nonce (RFC 7527).
-[[nodiscard]] bool is_neighbour_discovery(std::span<const std::byte> datagram, const PacketHeader& header);
+[[nodiscard]] inline bool is_neighbour_discovery(std::span<const std::byte> datagram,
+                                                 const PacketHeader& header) {
+  return header.source.family == Family::kIpv6 &&
+         ethernet::is_neighbour_discovery(frame_in(datagram), header);
+}
 
 // A hash of such a datagram's inner addresses and, for whole TCP and UDP packets, ports. It is 0 for ARP.
 [[nodiscard]] std::size_t inner_flow_hash(std::span<const std::byte> datagram);

@@ -1,6 +1,13 @@
+# The workers' calls, which the wire server runs too.
+add_library(tidegate_workers OBJECT duties.cpp whole_batch.cpp workers.cpp)
+target_link_libraries(tidegate_workers PUBLIC tidegate_daemon)
+target_include_directories(tidegate_workers PUBLIC ${PROJECT_SOURCE_DIR}/include)
+set_target_properties(tidegate_workers PROPERTIES
+  POSITION_INDEPENDENT_CODE ON CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+
 # libtidegate exports the C interface alone, so its users need none of its dependencies' headers.
-add_library(tidegate_library SHARED duties.cpp library.cpp library_log.cpp whole_batch.cpp workers.cpp)
-target_link_libraries(tidegate_library PRIVATE tidegate_daemon)
+add_library(tidegate_library SHARED library.cpp library_log.cpp)
+target_link_libraries(tidegate_library PRIVATE tidegate_workers)
 # mold would also take in archive members that nothing calls, and with them libraft and libcsv.
 target_link_options(tidegate_library PRIVATE -fuse-ld=bfd LINKER:--exclude-libs,ALL LINKER:--as-needed)
 # Its log goes through a queue, whose thread may be stuck for good: see library_log.cpp.

@@ -71,4 +71,8 @@ inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, 
   worker.counters.received.add(packets.size());
 }
 
+// Takes every step of a batch. With a `node`, this is also its control thread.
+void run_batch(tidegate_worker& worker, ServerNode* node, std::span<const tidegate_buffer> buffers,
+               const tidegate_data_plane& plane);
+
 }  // namespace tidegate::embed

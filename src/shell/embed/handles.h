@@ -11,6 +11,7 @@
 #include "embed/library_log.h"
 #include "node/neighbour_gate.h"
 #include "node/worker.h"
+#include "packet/ip.h"
 
 // What the C interface's handles point to.
 
@@ -20,6 +21,11 @@ struct alignas(64) tidegate_worker {  // NOLINT(readability-identifier-naming): 
   [[nodiscard]] tidegate::Instant deadline() const;
 
   [[nodiscard]] bool may_send_late(const tidegate::PacketHeader& header) const;
+
+  // Whether a parsed VXLAN datagram is ARP or neighbour discovery that passes uncharged.
+  [[nodiscard]] bool admits_neighbours(tidegate::Instant now, std::span<const std::byte> datagram,
+                                       tidegate::PacketFault fault, const tidegate::PacketHeader& header,
+                                       const tidegate_tunnel& from) const;
 
   // Before the batch ends. A data plane that was never allowed to send has sent nothing.
   void close_books();

@@ -14,6 +14,7 @@ class HeldBuffers {
   struct Entry {
     tidegate_buffer buffer{};  // Without bytes if the ticket is not in use.
     Charge charge;
+    tidegate_format format = TIDEGATE_PLAIN_IP;
   };
 
   HeldBuffers() { entries_.reserve(kMaxHeldPackets); }

@@ -98,6 +98,13 @@ int64_t tidegate_timeout_ns(const tidegate_server* server) {
   return std::max(due - local_now(), Duration::zero()).count();
 }
 
+int64_t tidegate_run(tidegate_server* server, const tidegate_buffer* buffers, size_t count,
+                     const tidegate_data_plane* plane) {
+  tidegate_serve(server);
+  embed::run_batch(server->only_worker(), &server->host.node(), {buffers, count}, *plane);
+  return tidegate_timeout_ns(server);
+}
+
 bool tidegate_parse_vxlan(const void* datagram, size_t size, tidegate_packet* packet) {
   return parse_with(parse_vxlan, datagram, size, packet);
 }
@@ -109,6 +116,10 @@ bool tidegate_parse_ip(const void* ip, size_t size, tidegate_packet* packet) {
 bool tidegate_passes_uncharged(tidegate_server* server, const void* datagram, size_t size,
                                const tidegate_tunnel* from) {
   return tidegate_worker_passes_uncharged(&server->only_worker(), tidegate_now_ns(), datagram, size, from);
+}
+
+void tidegate_set_network(tidegate_server* server, uint32_t network) {
+  tidegate_worker_set_network(&server->only_worker(), network);
 }
 
 void tidegate_admit(tidegate_server* server, const tidegate_packet* packets, size_t count,

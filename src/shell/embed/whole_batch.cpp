@@ -16,7 +16,6 @@ using Run = boost::container::static_vector<Item, kRun>;
 
 class WholeBatch {
  public:
-  // With a `node`, this is also its control thread.
   WholeBatch(tidegate_worker& handle, ServerNode* node, const tidegate_data_plane& plane)
       : handle_(handle), worker_(handle.worker), node_(node), plane_(plane) {}
 
@@ -26,6 +25,7 @@ class WholeBatch {
       release(local_now());
       end();
     }
+    format_ = plane_.format;
     for (std::size_t first = 0; first < buffers.size(); first += kRun)
       admit(local_now(), buffers.subspan(first, std::min(kRun, buffers.size() - first)));
     end();
@@ -51,6 +51,8 @@ class WholeBatch {
   void carry_out_releases(std::span<const Decision> decisions) {
     for (const Decision& decision : decisions) {
       const HeldBuffers::Entry entry = handle_.held->take(decision.ticket);
+      if (entry.format != format_) flush();
+      format_ = entry.format;
       carry_out(entry.buffer, entry.charge, decision);
     }
     flush();
@@ -62,15 +64,18 @@ class WholeBatch {
     std::array<PacketHeader, kRun> headers;
     std::size_t count = 0;
     for (const tidegate_buffer& buffer : buffers) {
-      if (passes_uncharged(now, buffer)) continue;
-      handle_.counters.received.add(1);
-      if (parse(buffer, headers[count])) {
+      PacketHeader& header = headers[count];
+      const PacketFault fault = parse(buffer, header);
+      if (passes_uncharged(now, buffer, fault, header)) {
+        send_at_once(buffer);
+      } else if (fault == PacketFault::kNone && header.length <= kLongestPacket) {
         policed[count++] = &buffer;
       } else {
         handle_.counters.malformed.add(1);
         plane_.free(plane_.context, &buffer, 1);
       }
     }
+    handle_.counters.received.add(buffers.size());
 
     const std::span packets = std::span(headers).first(count);
     std::array<Charge, kRun> charges;
@@ -85,21 +90,31 @@ class WholeBatch {
     flush();
   }
 
-  // Sends ARP and neighbour discovery at once.
-  [[nodiscard]] bool passes_uncharged(Instant now, tidegate_buffer buffer) {
-    if (!is_vxlan() || !tidegate_worker_passes_uncharged(&handle_, (now - handle_.origin).count(),
-                                                         buffer.bytes, buffer.size, &buffer.from))
-      return false;
+  // A tunnel may lead anywhere, so ARP has a limit there. On a link it ends at the next router.
+  [[nodiscard]] bool passes_uncharged(Instant now, const tidegate_buffer& buffer, PacketFault fault,
+                                      const PacketHeader& header) {
+    if (format_ == TIDEGATE_PLAIN_IP) return false;
+    const std::span bytes = bytes_of(buffer);
+    if (format_ == TIDEGATE_VXLAN) return handle_.admits_neighbours(now, bytes, fault, header, buffer.from);
+    if (fault != PacketFault::kNone)
+      return fault == PacketFault::kArp || (fault == PacketFault::kNotIp && ethernet::is_link_control(bytes));
+    return header.stays_on_link() ||
+           (header.source.family == Family::kIpv6 && ethernet::is_neighbour_discovery(bytes, header) &&
+            handle_.neighbours->admit_frame(now, bytes, header));
+  }
+
+  void send_at_once(tidegate_buffer buffer) {
+    handle_.counters.arp_passed.add(1);
+    handle_.counters.forwarded.add(1);
     buffer.marked = false;
     if (plane_.send(plane_.context, &buffer, 1) == 0) plane_.free(plane_.context, &buffer, 1);
-    return true;
   }
 
   void carry_out(tidegate_buffer buffer, const Charge& charge, Decision decision) {
     if (decision.verdict == Verdict::kHold)
-      return handle_.held->keep(decision.ticket, {buffer, charge}, plane_);
+      return handle_.held->keep(decision.ticket, {buffer, charge, format_}, plane_);
     buffer.marked = decision.verdict == Verdict::kMark;
-    if (buffer.marked) (is_vxlan() ? mark_congestion : mark_ip_congestion)(bytes_of(buffer));
+    if (buffer.marked) mark_ip_congestion(ip_in(bytes_of(buffer)));
     if (passes(decision.verdict)) {
       leaving_.push_back(buffer);
       charges_.push_back(charge);
@@ -136,15 +151,20 @@ class WholeBatch {
     node_ != nullptr ? node_->sent(local_now()) : worker_.sent(local_now());
   }
 
-  [[nodiscard]] bool is_vxlan() const { return plane_.format == TIDEGATE_VXLAN; }
-
   [[nodiscard]] static std::span<std::byte> bytes_of(const tidegate_buffer& buffer) {
     return {static_cast<std::byte*>(buffer.bytes), buffer.size};
   }
 
-  [[nodiscard]] bool parse(const tidegate_buffer& buffer, PacketHeader& header) const {
-    return (is_vxlan() ? parse_vxlan : parse_ip)(bytes_of(buffer), header) == PacketFault::kNone &&
-           header.length <= kLongestPacket;
+  [[nodiscard]] PacketFault parse(const tidegate_buffer& buffer, PacketHeader& header) const {
+    if (format_ == TIDEGATE_PLAIN_IP) return parse_ip(bytes_of(buffer), header);
+    if (format_ == TIDEGATE_VXLAN) return parse_vxlan(bytes_of(buffer), header);
+    header.payers = format_ == TIDEGATE_FRAMES_FROM_MEMBERS ? Payers::kSource : Payers::kDestination;
+    return ethernet::parse(bytes_of(buffer), header);
+  }
+
+  [[nodiscard]] std::span<std::byte> ip_in(std::span<std::byte> bytes) const {
+    if (format_ == TIDEGATE_PLAIN_IP) return bytes;
+    return bytes.subspan(format_ == TIDEGATE_VXLAN ? inner_offset(bytes) : ethernet::payload_offset(bytes));
   }
 
   // Of a buffer that has been parsed before.
@@ -158,25 +178,25 @@ class WholeBatch {
   Worker& worker_;
   ServerNode* node_;
   const tidegate_data_plane& plane_;
+  tidegate_format format_ = TIDEGATE_PLAIN_IP;  // Of the buffers in hand.
   Run<tidegate_buffer> leaving_;
   Run<Charge> charges_;  // Of those.
   Run<tidegate_buffer> dropped_;
 };
 
 }  // namespace
+
+void run_batch(tidegate_worker& worker, ServerNode* node, std::span<const tidegate_buffer> buffers,
+               const tidegate_data_plane& plane) {
+  WholeBatch(worker, node, plane).run(buffers);
+}
+
 }  // namespace tidegate::embed
 
 int64_t tidegate_worker_run(tidegate_worker* worker, const tidegate_buffer* buffers, size_t count,
                             const tidegate_data_plane* plane) {
   namespace embed = tidegate::embed;
   worker->worker.promise_batches();
-  embed::WholeBatch(*worker, nullptr, *plane).run({buffers, count});
+  embed::run_batch(*worker, nullptr, {buffers, count}, *plane);
   return (worker->worker.held() > 0 ? embed::kReleaseGap : tidegate::Worker::kIdleBatchGap).count();
-}
-
-int64_t tidegate_run(tidegate_server* server, const tidegate_buffer* buffers, size_t count,
-                     const tidegate_data_plane* plane) {
-  tidegate_serve(server);
-  tidegate::embed::WholeBatch(server->only_worker(), &server->host.node(), *plane).run({buffers, count});
-  return tidegate_timeout_ns(server);
 }

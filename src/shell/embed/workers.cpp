@@ -48,6 +48,14 @@ bool tidegate_worker::may_send_late(const PacketHeader& header) const {
   return allowed;
 }
 
+bool tidegate_worker::admits_neighbours(Instant now, std::span<const std::byte> datagram, PacketFault fault,
+                                        const PacketHeader& header, const tidegate_tunnel& from) const {
+  const bool is_discovery = fault == PacketFault::kNone && is_neighbour_discovery(datagram, header);
+  if (fault != PacketFault::kArp && !is_discovery) return false;
+  const Family family = embed::is_set(from.is_ipv6) ? Family::kIpv6 : Family::kIpv4;
+  return neighbours->admit(now, datagram, header, {load_address(family, from.address), from.port});
+}
+
 void tidegate_worker::close_books() {
   duties->fulfil(embed::Duties::kEndBatch);
   worker.held() > 0 ? duties->owe(embed::Duties::kRelease) : duties->fulfil(embed::Duties::kRelease);
@@ -64,10 +72,6 @@ uint32_t tidegate_network_of(const void* datagram) {
   std::uint32_t number = 0;
   for (const std::byte part : network) number = number << 8U | std::to_integer<std::uint32_t>(part);
   return number;
-}
-
-void tidegate_set_network(tidegate_server* server, uint32_t network) {
-  tidegate_worker_set_network(&server->only_worker(), network);
 }
 
 void tidegate_worker_set_network(tidegate_worker* worker, uint32_t network) {
@@ -105,12 +109,8 @@ bool tidegate_worker_passes_uncharged(tidegate_worker* worker, int64_t now_ns, c
   const std::span bytes(static_cast<const std::byte*>(datagram), size);
   PacketHeader header;
   const PacketFault fault = parse_vxlan(bytes, header);
-  const bool is_discovery = fault == PacketFault::kNone && is_neighbour_discovery(bytes, header);
-  if (fault != PacketFault::kArp && !is_discovery) return false;
-
-  const Family family = embed::is_set(from->is_ipv6) ? Family::kIpv6 : Family::kIpv4;
-  const TunnelSource source{load_address(family, from->address), from->port};
-  if (!worker->neighbours->admit(worker->origin + Duration{now_ns}, bytes, header, source)) return false;
+  if (!worker->admits_neighbours(worker->origin + Duration{now_ns}, bytes, fault, header, *from))
+    return false;
   worker->counters.received.add(1);
   worker->counters.arp_passed.add(1);
   worker->counters.forwarded.add(1);
