@@ -20,6 +20,12 @@ if(Dpdk_FOUND)
   target_link_libraries(dpdk_path PUBLIC tidegate_packet rte_eal rte_hash rte_meter)
   target_link_libraries(packet_path_bench PRIVATE dpdk_path)
   target_compile_definitions(packet_path_bench PRIVATE TIDEGATE_HAS_DPDK)
+
+  # For scripts/bench-wire.
+  add_executable(wire_load wire/load.cpp)
+  target_link_libraries(wire_load PRIVATE tidegate_dpdk absl::random_random)
+  add_executable(wire_peer wire/peers.cpp)
+  target_link_libraries(wire_peer PRIVATE tidegate_dpdk rte_hash rte_sched)
 endif()
 
 add_executable(socket_bench socket_bench.cpp)

@@ -2,6 +2,7 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME main)
 set(made ${CMAKE_BINARY_DIR}/packaging)
 file(MAKE_DIRECTORY ${made})
 add_custom_command(OUTPUT ${made}/tidegate.1.gz ${made}/tidegate.bash DEPENDS tidegate tidegate-check
@@ -29,7 +30,7 @@ install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.s
 install(DIRECTORY docs TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 foreach(linked IN ITEMS
-    bench/README.md examples/bird/bird.conf examples/dpdk/README.md examples/forwarder/forwarder.c include/tidegate/tidegate.h
+    bench/README.md examples/bird/bird.conf examples/forwarder/forwarder.c include/tidegate/tidegate.h
     monitoring/alerts.yml monitoring/dashboard.json monitoring/prometheus.yml
     src/README.md src/checking/audit/README.md src/checking/sim/README.md src/operating/admin/openapi.json
     tests/promises/README.md)
@@ -59,7 +60,18 @@ file(RELATIVE_PATH pc_to_prefix ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_I
 configure_file(packaging/tidegate.pc.in ${made}/tidegate.pc @ONLY)
 install(FILES ${made}/tidegate.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
+# The wire server has a package of its own, as it needs DPDK.
+if(TARGET tidegate-wire)
+  add_dependencies(installable tidegate-wire)
+  install(TARGETS tidegate-wire COMPONENT wire)
+  install(FILES packaging/tidegate-wire@.service DESTINATION lib/systemd/system COMPONENT wire)
+endif()
+
 set(CPACK_GENERATOR DEB)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_MAIN_PACKAGE_NAME tidegate)
+set(CPACK_DEBIAN_WIRE_DESCRIPTION "A server that sits between two ports, on DPDK.")
+set(CPACK_DEBIAN_WIRE_PACKAGE_DEPENDS "tidegate (= ${PROJECT_VERSION}), librte-meta-allpmds")
 set(CPACK_PACKAGE_CONTACT "The tidegate project")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed bandwidth limiter")
 set(CPACK_PACKAGE_DESCRIPTION "One bandwidth cap for many IP addresses, enforced across many servers.")
@@ -70,9 +82,9 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 # The upper bound admits Debian's revisions of that release, and no snapshot such as 0.22.1+git.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS
+set(CPACK_DEBIAN_MAIN_PACKAGE_DEPENDS
   "passwd, libraft0 (>= ${TIDEGATE_LIBRAFT_VERSION}), libraft0 (<< ${TIDEGATE_LIBRAFT_VERSION}+)")
-set(CPACK_DEBIAN_PACKAGE_RECOMMENDS nftables)  # For attached servers.
-set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst ${PROJECT_SOURCE_DIR}/packaging/prerm)
-set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS nftables)  # For attached servers.
+set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst ${PROJECT_SOURCE_DIR}/packaging/prerm)
+set(CPACK_DEBIAN_MAIN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

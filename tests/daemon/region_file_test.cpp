@@ -86,6 +86,27 @@ TEST(RegionFile, XdpNeedsAnAttachedDeviceAndAnother) {
   }
 }
 
+TEST(RegionFile, AWireHasTwoPortsAndAThreadForEachCore) {
+  json text = region_with(2);
+  json& server = text["servers"][0];
+  const auto refusal = [&] { return message_of(parse_region_file(text.dump(), "/").status()); };
+  server["wire"] = {{"outside", "03:00.0"}, {"members", "net_memif0,id=1"}, {"cores", {4, 2}}};
+  EXPECT_THAT(refusal(), testing::HasSubstr("data: it is not for a server that has `wire`"));
+  server.erase("data");
+  EXPECT_EQ(parsed(text).server(server_id(1))->threads, 2);
+  EXPECT_TRUE(founding_region(parsed(text)).ok());
+  server["threads"] = 1;
+  for (const char* const wire :
+       {"[]", R"({"outside": "a"})", R"({"outside": "a", "members": ""})",
+        R"({"outside": "a,id=0", "members": "a,id=1"})", R"({"outside": "a", "members": "b", "inside": "c"})",
+        R"({"outside": "a", "members": "b", "cores": [1, 2]})",
+        R"({"outside": "a", "members": "b", "cores": [-1]})",
+        R"({"outside": "a", "members": "b", "cores": [4096]})"}) {
+    server["wire"] = json::parse(wire);
+    EXPECT_THAT(refusal(), testing::HasSubstr("servers[0]: wire: ")) << wire;
+  }
+}
+
 TEST(RegionFile, ToleratesOneDeadServerInTwenty) {
   for (const auto& [servers, dead] : {std::pair{4, 0}, {5, 1}, {20, 1}, {21, 2}, {96, 5}}) {
     EXPECT_EQ(parsed(region_with(servers)).tolerated_dead, dead) << servers;

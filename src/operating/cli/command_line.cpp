@@ -28,17 +28,6 @@ std::string_view command_in(std::span<char*> words) {
   return found == words.end() ? "" : *found;
 }
 
-// Returns only if that fails. The process keeps its arguments, id, descriptors and signals.
-absl::Status become_checking_program(char** argv) {
-  std::error_code error;
-  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", error);
-  if (error) return absl::FailedPreconditionError("cannot read /proc/self/exe: " + error.message());
-  const std::string program = self.parent_path() / "tidegate-check";
-  const std::string complaint = "cannot run " + program;
-  execv(program.c_str(), argv);
-  return errno_status(complaint);
-}
-
 void add_commands(CLI::App& app, const CheckingTools& tools) {
   const auto add_tool = [&](const char* name, const char* purpose, void (*fill)(CLI::App&)) {
     CLI::App& command = *app.add_subcommand(name, purpose)->require_subcommand(1);
@@ -56,12 +45,12 @@ void add_commands(CLI::App& app, const CheckingTools& tools) {
 int run(int argc, char** argv, const CheckingTools* tools) {
   const std::string_view command = command_in({argv, static_cast<std::size_t>(argc)});
   if (tools == nullptr && (command == "cluster" || command == "lab" || command == "sim")) {
-    remark(fmt::format("tidegate: {}\n", message_of(become_checking_program(argv))));
+    remark(fmt::format("tidegate: {}\n", message_of(become_program("tidegate-check", argv))));
     return kBadUsage;  // To `lab run`, 1 would mean a broken promise.
   }
   // These describe the tools too, where they are installed.
   if (tools == nullptr && (command == "manual" || command == "completion")) {
-    std::ignore = become_checking_program(argv);
+    std::ignore = become_program("tidegate-check", argv);
   }
 
   CLI::App app{"One bandwidth cap for many IP addresses, enforced across many servers.", "tidegate"};
@@ -79,6 +68,16 @@ int run(int argc, char** argv, const CheckingTools* tools) {
 }
 
 }  // namespace
+
+absl::Status become_program(const char* name, char* const* words) {
+  std::error_code error;
+  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error) return absl::FailedPreconditionError("cannot read /proc/self/exe: " + error.message());
+  const std::string program = self.parent_path() / name;
+  const std::string complaint = "cannot run " + program;
+  execv(program.c_str(), words);
+  return errno_status(complaint);
+}
 
 int run_command_line(int argc, char** argv, const CheckingTools* tools) {
   try {

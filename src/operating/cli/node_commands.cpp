@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <array>
 #include <memory>
 
 #include "base/status.h"
+#include "cli/command_line.h"
 #include "cli/on_run.h"
 #include "daemon/attach/attached_server.h"
 #include "daemon/daemons.h"
@@ -60,6 +62,15 @@ absl::Status init(const RegionFile& file, NodeId self) {
   return absl::OkStatus();
 }
 
+absl::Status serve(const RegionFile& file, NodeId self, Supervisor* supervisor) {
+  TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self));
+  if (entry.wire.outside.empty()) return run_server(file, self, supervisor);
+  std::array<std::string, 3> words = {"tidegate-wire", file.path, to_string(self)};
+  const std::array<char*, 4> arguments = {words[0].data(), words[1].data(), words[2].data(), nullptr};
+  return in_context("a server with `wire` needs the package tidegate-wire",
+                    become_program("tidegate-wire", arguments.data()));
+}
+
 absl::Status detach(const NodeArguments& arguments) {
   std::optional<NodeId> self;
   if (!arguments.id.empty()) {
@@ -81,7 +92,7 @@ void add_node_commands(CLI::App& app, FindSupervisor find_supervisor) {
                    Role::kAllocator, init);
   add_node_command(
       app, "server", "Run one forwarding server", Role::kServer,
-      [=](const RegionFile& file, NodeId self) { return run_server(file, self, supervisor_of(self).get()); });
+      [=](const RegionFile& file, NodeId self) { return serve(file, self, supervisor_of(self).get()); });
   add_node_command(app, "barrier",
                    "Keep an attached server's devices from forwarding until it has started, as at boot",
                    Role::kServer, attach::close_devices);

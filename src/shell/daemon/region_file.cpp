@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <net/if.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -43,6 +44,10 @@ class Fields {
     if (!object_.contains(name)) refuse(name, "it is missing");
     if (object_[name].type() != type) refuse(name, fmt::format("it must be {}", kind));
     return object_[name];
+  }
+
+  Fields part(const char* name, std::initializer_list<std::string_view> known) const {
+    return {get(name, json::value_t::object, "an object"), place_ + name + ": ", known};
   }
 
   std::string text(const char* name) const { return get(name, json::value_t::string, "a string"); }
@@ -124,6 +129,39 @@ RegionFile::Server read_attached_server(const json& entry, const Fields& node, N
   return server;
 }
 
+RegionFile::Server read_wire_server(const json& entry, const Fields& node, NodeId id) {
+  for (const char* const name :
+       {"data", "next_hop", "ingress_next_hop", "inner_mtu", "attach", "uplinks", "xdp", "standby"}) {
+    if (entry.contains(name)) node.refuse(name, "it is not for a server that has `wire`");
+  }
+  const Fields wire = node.part("wire", {"outside", "members", "cores"});
+  RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
+  server.zone = node.zone();
+  server.wire = {wire.text("outside"), wire.text("members")};
+  for (const char* const name : {"outside", "members"}) {
+    if (wire.text(name).empty()) wire.refuse(name, "it must be a PCI address or a virtual device");
+  }
+  const auto name_of = [](const std::string& port) { return port.substr(0, port.find(',')); };
+  if (name_of(server.wire.outside) == name_of(server.wire.members))
+    wire.refuse("members", "it has the same name as `outside`");
+
+  std::vector<unsigned>& cores = server.wire.cores;
+  if (entry["wire"].contains("cores")) {
+    for (const json& core : wire.get("cores", json::value_t::array, "a list of numbers")) {
+      if (!core.is_number_unsigned() || core >= CPU_SETSIZE)
+        wire.refuse("cores", core.dump() + " is no core");
+      if (std::ranges::count(cores, core.get<unsigned>()) > 0)
+        wire.refuse("cores", core.dump() + " is listed twice");
+      cores.push_back(core);
+    }
+  }
+  if (cores.size() > kMaxThreads) wire.refuse("cores", fmt::format("there may be {} at most", kMaxThreads));
+  server.threads = node.number("threads", std::max<std::size_t>(cores.size(), 1), 1, kMaxThreads);
+  if (!cores.empty() && cores.size() != server.threads)
+    wire.refuse("cores", "name one for each of `threads`");
+  return server;
+}
+
 void read_nodes(const Fields& top, RegionFile& file) {
   std::set<NodeId> taken;
   for (const json& entry : top.get("allocators", json::value_t::array, "a list")) {
@@ -140,7 +178,11 @@ void read_nodes(const Fields& top, RegionFile& file) {
   for (const json& entry : top.get("servers", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("servers[{}]: ", file.servers.size()),
                       {"id", "control", "data", "health", "next_hop", "ingress_next_hop", "threads",
-                       "inner_mtu", "attach", "uplinks", "xdp", "standby", "zone"});
+                       "inner_mtu", "attach", "uplinks", "xdp", "standby", "wire", "zone"});
+    if (entry.contains("wire")) {
+      file.servers.push_back(read_wire_server(entry, node, node.id(Role::kServer, taken)));
+      continue;
+    }
     if (entry.contains("attach") || entry.contains("uplinks")) {
       file.servers.push_back(read_attached_server(entry, node, node.id(Role::kServer, taken)));
       continue;

@@ -1,0 +1,103 @@
+#include "bump/port.h"
+
+#include <fmt/core.h>
+#include <rte_dev.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/status.h"
+#include "bump/dpdk.h"
+#include "bump/linux_device.h"
+
+namespace tidegate::bump {
+namespace {
+
+constexpr std::uint16_t kJumboMtu = 9216;
+
+// Linux keeps a part of each buffer, and DPDK's header another.
+constexpr unsigned kLongestLinuxFrame = RTE_MBUF_DEFAULT_DATAROOM - 256;
+
+rte_eth_conf settings_for(const rte_eth_dev_info& facts) {
+  rte_eth_conf settings{};
+  // Addresses alone, so that a datagram's fragments stay in order with the rest of its flow.
+  settings.rx_adv_conf.rss_conf.rss_hf = facts.flow_type_rss_offloads & RTE_ETH_RSS_IP;
+  if (settings.rx_adv_conf.rss_conf.rss_hf != 0) settings.rxmode.mq_mode = RTE_ETH_MQ_RX_RSS;
+  settings.txmode.offloads = facts.tx_offload_capa & RTE_ETH_TX_OFFLOAD_MULTI_SEGS;
+  settings.rxmode.offloads = facts.rx_offload_capa & RTE_ETH_RX_OFFLOAD_SCATTER;
+  if (settings.rxmode.offloads != 0) {
+    constexpr unsigned kLinkBytes = RTE_ETHER_HDR_LEN + 2 * RTE_VLAN_HLEN + RTE_ETHER_CRC_LEN;
+    settings.rxmode.mtu = std::min<unsigned>({kJumboMtu, facts.max_mtu, facts.max_rx_pktlen - kLinkBytes});
+  }
+  return settings;
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Port>> Port::open(const std::string& spelling) {
+  const std::optional<std::string> card = pci_address_of(spelling);
+  const std::string name = card.value_or(spelling.substr(0, spelling.find(',')));
+  if (std::uint16_t id = 0;
+      (card || rte_dev_probe(spelling.c_str()) == 0) && rte_eth_dev_get_port_by_name(name.c_str(), &id) == 0)
+    return std::unique_ptr<Port>(new Port(id));
+  if (card) {
+    return absl::FailedPreconditionError(fmt::format(
+        "DPDK has no card at {0}. Install its driver, and run `dpdk-devbind.py -b vfio-pci {0}`", name));
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "DPDK cannot open \"{}\". Give a PCI address, or a virtual device whose driver is installed, "
+      "such as \"net_af_xdp0,iface=eth0\" or \"net_memif0,role=server\"",
+      spelling));
+}
+
+Port::~Port() {
+  rte_eth_dev_stop(id_);
+  rte_eth_dev_close(id_);
+}
+
+absl::Status Port::start(std::span<rte_mempool* const> pools) {
+  rte_eth_dev_info facts{};
+  TIDEGATE_TRY(dpdk_status(rte_eth_dev_info_get(id_, &facts), "cannot query it"));
+  const auto queues = static_cast<std::uint16_t>(pools.size());
+  if (const unsigned most = std::min(facts.max_rx_queues, facts.max_tx_queues); most < queues) {
+    return absl::InvalidArgumentError(
+        fmt::format("it has {} queue(s) for {} threads. AF_XDP takes `queue_count`", most, queues));
+  }
+  if (const std::string_view driver = facts.driver_name;
+      driver == "net_af_xdp" || driver == "net_af_packet") {
+    linux_index_ = facts.if_index;
+    if (driver == "net_af_xdp") TIDEGATE_TRY(check_linux_queues(linux_index_, queues));
+    TIDEGATE_TRY(prepare_linux_device(linux_index_, kLongestLinuxFrame));
+  }
+
+  const rte_eth_conf settings = settings_for(facts);
+  sends_chains_ = settings.txmode.offloads != 0;
+  TIDEGATE_TRY(dpdk_status(rte_eth_dev_configure(id_, queues, queues, &settings), "cannot configure it"));
+  std::uint16_t in_length = kQueueLength;
+  std::uint16_t out_length = kQueueLength;
+  TIDEGATE_TRY(
+      dpdk_status(rte_eth_dev_adjust_nb_rx_tx_desc(id_, &in_length, &out_length), "cannot size its queues"));
+  for (std::uint16_t queue = 0; queue < queues; ++queue) {
+    TIDEGATE_TRY(dpdk_status(rte_eth_rx_queue_setup(id_, queue, in_length, socket(), nullptr, pools[queue]),
+                             "cannot open a receive queue"));
+    TIDEGATE_TRY(dpdk_status(rte_eth_tx_queue_setup(id_, queue, out_length, socket(), nullptr),
+                             "cannot open a transmit queue"));
+  }
+  TIDEGATE_TRY(dpdk_status(rte_eth_dev_start(id_), "cannot start it"));
+  // A device that has no such switch filters nothing.
+  const int result = rte_eth_promiscuous_enable(id_);
+  return dpdk_status(result == -ENOTSUP ? 0 : result, "cannot make it take other machines' frames");
+}
+
+bool Port::has_link() const {
+  if (linux_index_ != 0) return linux_device_has_link(linux_index_);
+  rte_eth_link link{};
+  return rte_eth_link_get_nowait(id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP;
+}
+
+std::uint64_t Port::overflowed() const {
+  rte_eth_stats counts{};
+  return rte_eth_stats_get(id_, &counts) == 0 ? counts.imissed : 0;
+}
+
+}  // namespace tidegate::bump

@@ -1,0 +1,100 @@
+#include "bump/wire_server.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <deque>
+#include <thread>
+#include <vector>
+
+#include "base/status.h"
+#include "bump/dpdk.h"
+#include "bump/forwarder.h"
+#include "bump/port_watch.h"
+#include "daemon/process.h"
+#include "net/clock.h"
+
+namespace tidegate::bump {
+namespace {
+
+using Ports = std::array<std::unique_ptr<Port>, 2>;  // The outside's, and the members'.
+
+absl::StatusOr<Ports> open_ports(const RegionFile::Server& entry) {
+  const std::array spellings = {entry.wire.outside, entry.wire.members};
+  constexpr std::array kNames = {"the port `outside`", "the port `members`"};
+  TIDEGATE_TRY(start_dpdk(spellings, entry.threads * Forwarder::kBuffers, entry.wire.cores));
+  Ports ports;
+  for (std::size_t i = 0; i < ports.size(); ++i) {
+    absl::StatusOr<std::unique_ptr<Port>> port = Port::open(spellings[i]);
+    if (!port.ok()) return in_context(kNames[i], port.status());
+    ports[i] = *std::move(port);
+  }
+  std::vector<rte_mempool*> pools(entry.threads);
+  for (std::size_t i = 0; i < pools.size(); ++i) {
+    TIDEGATE_ASSIGN(pools[i],
+                    make_buffers(fmt::format("frames{}", i), Forwarder::kBuffers, ports[0]->socket()));
+  }
+  for (std::size_t i = 0; i < ports.size(); ++i) {
+    if (const absl::Status status = ports[i]->start(pools); !status.ok())
+      return in_context(kNames[i], status);
+  }
+  return ports;
+}
+
+absl::Status pin(std::jthread& thread, unsigned core) {
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  CPU_SET(core, &cores);
+  if (pthread_setaffinity_np(thread.native_handle(), sizeof cores, &cores) == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("cores: this process may not run on core {}", core));
+}
+
+void serve(Process& process, ServerHost& host, const PortWatch& watch) {
+  host.count_unread_with([&watch](PacketCounters& counters) { counters.overflowed.set(watch.overflowed()); });
+  const char* told = nullptr;
+  for (Instant due = kLongAgo; !host.has_left(); due = host.flush()) {
+    host.loop().run_once(due);
+    const char* const dead_link = watch.dead_link();
+    const char* const reversal = watch.reversal();
+    const char* const fault = dead_link != nullptr ? dead_link : reversal;
+    host.set_missed_duty(dead_link);
+    host.node().set_port_fault(fault != nullptr ? fault : "");
+    if (reversal != nullptr && reversal != told) spdlog::error("{}", reversal);
+    told = reversal;
+    host.drive();
+    host.obey(process);
+  }
+  host.count_unread_with(nullptr);
+}
+
+}  // namespace
+
+absl::Status run(const RegionFile& file, NodeId self) {
+  TIDEGATE_TRY(file.server(self).status());
+  RegionFile resolved = file;
+  RegionFile::Server& entry = *std::ranges::find(resolved.servers, self, &RegionFile::Server::id);
+  if (entry.wire.outside.empty()) return absl::InvalidArgumentError(to_string(self) + " has no `wire`");
+
+  // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
+  std::optional<Process> outliving;
+  ServerHost host(self, {.workers = entry.threads});
+  Process& process = outliving.emplace(host.loop(), self, nullptr);
+  if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
+  TIDEGATE_ASSIGN(const Ports ports, open_ports(entry));
+  TIDEGATE_TRY(host.start(resolved, nullptr));
+
+  std::deque<Forwarder> forwarders;
+  std::vector<std::jthread> threads;
+  for (std::uint16_t queue = 0; queue < entry.threads; ++queue) {
+    Forwarder& forwarder = forwarders.emplace_back(host, queue, *ports[0], *ports[1]);
+    threads.emplace_back([&forwarder](const std::stop_token& stop) { forwarder.run(stop); });
+    if (!entry.wire.cores.empty()) TIDEGATE_TRY(pin(threads.back(), entry.wire.cores[queue]));
+  }
+  serve(process, host, PortWatch(*ports[0], *ports[1], forwarders));
+  TIDEGATE_TRY(host.node().failure());
+  spdlog::info("stopped");
+  return absl::OkStatus();
+}
+
+}  // namespace tidegate::bump
