@@ -610,3 +610,12 @@ The author of the fixes made these changes.
 | `Observers.MissOnlyTheLastSeconds*` | Its check now applies to a server with 5,000 busy caps. For one with few, `.TellOfTheLastSeconds*` allows no unknown second |
 | `Observers.MissNothingOfAServerThatIsRestartedInOrder` | An expected failure that became a plain test |
 | `Conditions.SlicesThatGiveAFullCapItsFloor*` | The same three cases, made from lines by `rate_of()` |
+
+## Plans
+
+The author of [plans](plans.md) made these changes.
+
+| test | change |
+| --- | --- |
+| `DeepFeed.*`, `TwoReplicas.*` | They compare the last delta only if the command took a version. Results and whole images are still compared after each |
+| `HeavyChanges.AreKnownByTheirWork*` | One address added to a large group, or moved out of it, is now light, and `MemberEdits.*` requires that. The heavy cases name prefixes over all of its members |

@@ -69,6 +69,30 @@ TEST_F(Api, BadInputNamesItsFieldAndChangesNothing) {
   EXPECT_EQ(call("GET", "/v1/export").body, before);
 }
 
+TEST_F(Api, AnUnknownFieldIsNamedWhateverItHolds) {
+  call("PUT", "/v1/groups/zeta", kEmpty);
+  for (const char* value : {R"({"a": {"b": 1}, "b": 2})", R"([{"member": "10.0.0.1"}])", "[[1]]"}) {
+    EXPECT_THAT(call("PATCH", "/v1/groups/zeta", fmt::format(R"({{"labels": {}}})", value)).error(),
+                HasSubstr("'labels': no such field"));
+  }
+  EXPECT_THAT(call("PATCH", "/v1/groups/zeta", R"({"mode": {"is": "loose"}})").error(),
+              HasSubstr("mode: must be strict"));
+  EXPECT_THAT(call("PATCH", "/v1/groups/zeta", R"({"labels": )" + std::string(100'000, '[')).error(),
+              HasSubstr("nested too deeply"));
+}
+
+TEST_F(Api, AWriteThatChangesNothingSaysSoAndMakesNoVersion) {
+  const json first = call("PUT", "/v1/groups/acme", kAcme).json;
+  EXPECT_EQ(first["changed"], true);
+  const json again = call("PUT", "/v1/groups/acme", kAcme, {}, 1).json;
+  EXPECT_EQ(again["changed"], false);
+  EXPECT_EQ(again["version"], first["version"]);
+  EXPECT_THAT(run("tidegate group set acme --ingress-cap 200Mbps --wait").output,
+              HasSubstr("Nothing to change in acme at version " + first["version"].dump()));
+  EXPECT_EQ(run("tidegate export > all.csv && tidegate import all.csv").exit_code, 0);
+  EXPECT_EQ(call("PUT", "/v1/groups/zeta", kEmpty).json["version"], first["version"].get<int>() + 1);
+}
+
 TEST_F(Api, TakesTheLargestGroupAndNoLarger) {
   json body = json::parse(kEmpty);
   for (int i = 0; i < 200'000; ++i)

@@ -28,8 +28,10 @@ class DeepFeed : public Feed, public testing::WithParamInterface<int> {
     std::set<std::string> results;
     std::set<std::string> deltas;
     for (Replica& replica : replicas) {
+      const ConfigVersion before = replica.machine->version();
       results.insert(replica.machine->apply(command.SerializeAsString()));
-      deltas.insert(last_delta(*replica.machine).SerializeAsString());
+      const bool has_delta = replica.machine->version() != before;
+      deltas.insert(has_delta ? last_delta(*replica.machine).SerializeAsString() : "");
     }
     EXPECT_EQ(results.size(), 1);
     EXPECT_EQ(deltas.size(), 1);

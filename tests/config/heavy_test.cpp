@@ -19,8 +19,8 @@ TEST(HeavyChanges, AreKnownByTheirWorkAndNotByTheirSize) {
             0);
   std::string holes;
   for (int i = 0; i < 100; ++i) holes += fmt::format("2001:db8:{}::1 ", i);
-  for (const auto& change : {put_many("new", 20'000, 1), erase("big"), patch("big", {.add = "10.0.0.1"}),
-                             patch("small", {.move = "100.64.0.1"}), patch("small", {.remove = holes})}) {
+  for (const auto& change : {put_many("new", 20'000, 1), erase("big"), patch("big", {.add = "100.64.0.0/10"}),
+                             patch("small", {.move = "100.64.0.0/17"}), patch("small", {.remove = holes})}) {
     EXPECT_TRUE(machine->is_heavy(batch({change}))) << change.name();
   }
   for (const auto& change : {put_many("new", 50, 1), erase("small"), patch("small", {.move = "10.0.0.1"})})

@@ -85,7 +85,7 @@ TEST(Cuts, AHoleInAWideIpv6PrefixGivesItNoIpv4Address) {
     command.set_rules(kPresentRules);
     ASSERT_EQ(machine->execute(command).message(), "");
     EXPECT_FALSE(machine->needs_upgrade());
-    EXPECT_FALSE(machine->find("six")->has_mapped_members);
+    EXPECT_FALSE(machine->find("six")->mapped_count > 0);
     for (const char* neighbour : {"::fffd:ffff:ffff", "::1:0:0:0"})
       EXPECT_EQ(machine->find(parse_address(neighbour).value()), machine->find("six")) << neighbour;
   }
@@ -94,7 +94,7 @@ TEST(Cuts, AHoleInAWideIpv6PrefixGivesItNoIpv4Address) {
 TEST(Cuts, AnEarlierReleasesHoleReplaysAsItRan) {
   const auto machine = created_machine();
   ASSERT_EQ(machine->execute(batch({put("six", "::/0"), patch("six", {.remove = "::fffe:0:1"})})).code(), 0);
-  EXPECT_TRUE(machine->find("six")->has_mapped_members);
+  EXPECT_TRUE(machine->find("six")->mapped_count > 0);
 }
 
 }  // namespace

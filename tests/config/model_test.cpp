@@ -136,7 +136,7 @@ class Run {
     Model actual;
     std::map<std::string, GroupPtr> groups;
     for (const GroupPtr& group : machine_->list("", 100)) {
-      actual[group->name] = expand(group->packed_members);
+      actual[group->name] = expand(group->packed_members.bytes());
       groups[group->name] = group;
       ASSERT_EQ(server_.limits(group->id), group->limits);
       const GroupPtr& before = last_groups_[group->name];

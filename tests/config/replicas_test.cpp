@@ -18,11 +18,12 @@ class TwoReplicas : public testing::TestWithParam<Level> {
     const auto next = std::make_shared<ConfigMachine>();
     restore_from(*restarted_, *next);
     restarted_ = next;
+    const ConfigVersion before = running->version();
     const wire::CommandResult result = running->execute(command);
     EXPECT_EQ(restarted_->execute(command).SerializeAsString(), result.SerializeAsString()) << commands_;
     EXPECT_TRUE(restarted_->capture()->serialize() == running->capture()->serialize()) << commands_;
     EXPECT_EQ(restarted_->digest_at(running->version()), running->digest_at(running->version()).value());
-    if (!command.has_fork())
+    if (!command.has_fork() && running->version() != before)
       EXPECT_TRUE(last_delta(*restarted_).SerializeAsString() == last_delta(*running).SerializeAsString());
     return result;
   }
@@ -84,6 +85,16 @@ TEST_P(TwoReplicas, ALogThatSplitEarlierReplicasShowsTheWriteThatItsReplayLoses)
   EXPECT_EQ(running->import_doubts().check_no_write_is_lost().ok(), GetParam() > kFirstLevel);
 }
 
+wire::PassingChange random_passing(RandomChanges& random) {
+  wire::PassingChange change;
+  const auto when = static_cast<std::int64_t>(1 + random.below(9));
+  const std::uint64_t kind = random.below(3);
+  if (kind == 0) *change.mutable_boost() = to_spec(Boost{{Rate{20 * kMbps}, Rate{}}, when});
+  if (kind == 1) change.set_suspended(random.below(2) == 0);
+  if (kind == 2) change.set_reached_unix_ms(when);
+  return change;
+}
+
 wire::Command random_command(RandomChanges& random, const ConfigMachine& machine) {
   const std::string name = fmt::format("g{}", random.below(12));
   const GroupPtr group = machine.find(name);
@@ -107,6 +118,11 @@ wire::Command random_command(RandomChanges& random, const ConfigMachine& machine
     case 5:
       command = batch({named(name)});
       command.mutable_groups()->mutable_changes(0)->mutable_patch()->set_is_protected(random.below(3) == 0);
+      return command;
+    case 6:
+      if (machine.region().level < kPassingStates.since) return command;
+      command = batch({named(name)});
+      *command.mutable_groups()->mutable_changes(0)->mutable_passing() = random_passing(random);
       return command;
     default:
       return command;

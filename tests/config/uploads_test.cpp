@@ -50,7 +50,7 @@ TEST_F(Upload, IsNeverMixedWithALatePartOfAnother) {
   save_parts();
   machine->apply(cut_command(other, allocator_id(1)).parts[1]);
   EXPECT_EQ(join().code(), 0);
-  EXPECT_TRUE(machine->find("large")->packed_members == command.groups().changes(0).put().members());
+  EXPECT_TRUE(machine->find("large")->packed_members.bytes() == command.groups().changes(0).put().members());
 }
 
 TEST_F(Upload, IsRefusedIfAPartIsDamaged) {

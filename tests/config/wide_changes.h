@@ -138,15 +138,15 @@ class WideChanges {
     if (one_in(4)) patch.set_ingress_cap(cap());
     if (one_in(6)) patch.set_loose(one_in(2));
     if (one_in(6)) patch.set_shadow(one_in(2));
-    if (one_in(3)) append_member(*patch.mutable_remove(), inside(group.packed_members));
+    if (one_in(3)) append_member(*patch.mutable_remove(), inside(group.packed_members.bytes()));
     if (one_in(4)) patch.set_add(one_in(30) ? many_members() : few_members());
     if (one_in(16)) patch.set_add(patch.remove());
     if (one_in(6)) patch.set_move(one_in(20) ? many_members() : few_members());
-    if (other && one_in(6)) append_member(*patch.mutable_move(), inside(other->packed_members));
+    if (other && one_in(6)) append_member(*patch.mutable_move(), inside(other->packed_members.bytes()));
     if (!group.ceilings.empty() && one_in(3))
       append_member(*patch.mutable_remove_ceilings(), group.ceilings[below(group.ceilings.size())].member);
     if (one_in(3)) {
-      add_ceilings(!patch.move().empty() && one_in(2) ? patch.move() : group.packed_members,
+      add_ceilings(!patch.move().empty() && one_in(2) ? patch.move() : group.packed_members.bytes(),
                    *patch.mutable_set_ceilings());
     }
     return patch;

@@ -82,7 +82,7 @@ class LargeChange : public testing::Test {
   void expect_everywhere(const wire::GroupChange& change) {
     for (const Host& host : hosts) {
       const GroupPtr group = host.node.config().find(change.name());
-      EXPECT_TRUE(group && group->packed_members == change.put().members()) << change.name();
+      EXPECT_TRUE(group && group->packed_members.bytes() == change.put().members()) << change.name();
     }
   }
 

@@ -15,9 +15,7 @@ constexpr Duration kRolePatience = 1s;
 constexpr Duration kRolePollInterval = 5ms;
 constexpr Duration kLatestReadBack = 3s;
 
-ImportRow row_of(const scenario::Group& group) {
-  return {group.name, to_spec(group.limits, group.members, group.ceilings, group.minimums)};
-}
+ImportRow row_of(const scenario::Group& group) { return {group.name, group.spec()}; }
 
 wire::Command command_of(const Change& change, const std::string& group) {
   wire::Command command;

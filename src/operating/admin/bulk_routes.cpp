@@ -43,7 +43,7 @@ absl::StatusOr<Load> read_csv(const Request& request) {
   TIDEGATE_ASSIGN(load.allow_mass_delete, query_flag(request, "allow_mass_delete"));
   csv::Findings found =
       csv::for_each_group(request.body, [&load](std::size_t line, const GroupDefinition& group) {
-        load.rows.push_back({group.name, spec_of(group)});
+        load.rows.push_back({group.name, group.spec()});
         load.lines.push_back(line);
       });
   load.problems = std::move(found.problems);

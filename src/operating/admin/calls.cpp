@@ -93,9 +93,10 @@ void save(const NodeLink& link, wire::Command command, http::Reply reply) {
                   reply(http::error_response(outcome));
                   return;
                 }
-                reply({.body = fmt::format(R"({{"version":{},"created":{},"replayed":{}}})"
+                reply({.body = fmt::format(R"({{"version":{},"created":{},"changed":{},"replayed":{}}})"
                                            "\n",
-                                           result->version(), result->created(), result->replayed())});
+                                           result->version(), result->created(), !result->unchanged(),
+                                           result->replayed())});
               });
 }
 

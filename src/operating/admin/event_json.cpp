@@ -39,12 +39,7 @@ Json members_json(const std::string& packed) {
 }
 
 Json settings_json(const wire::GroupEvent::Settings& settings) {
-  Json json;
-  json["mode"] = to_string(mode_of(settings));
-  json["shadow"] = settings.shadow();
-  json["protected"] = settings.is_protected();
-  json["ingress_cap"] = cap_json(Rate{settings.ingress_cap()});
-  json["egress_cap"] = cap_json(Rate{settings.egress_cap()});
+  Json json = to_json(edit_in(settings));
   json["member_count"] = settings.member_count();
   json["ceiling_count"] = settings.ceiling_count();
   return json;

@@ -56,7 +56,7 @@ absl::Status put_group(const NodeLink& link, const Request& request, const Reply
   TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
   TIDEGATE_ASSIGN(const GroupDefinition group, group_from_json(request.path_parameters.at("name"), body));
   wire::GroupChange change;
-  *change.mutable_put() = spec_of(group);
+  *change.mutable_put() = group.spec();
   return save_change(link, request, std::move(change), reply);
 }
 
@@ -65,15 +65,10 @@ absl::Status patch_group(const NodeLink& link, const Request& request, const Rep
   TIDEGATE_ASSIGN(const GroupEdit edit, edit_from_json(body));
   wire::GroupChange change;
   wire::GroupPatch& patch = *change.mutable_patch();
-  if (edit.mode) write_mode(*edit.mode, patch);
-  if (edit.is_protected) patch.set_is_protected(*edit.is_protected);
-  if (edit.shadow) patch.set_shadow(*edit.shadow);
-  if (edit.ingress_cap) patch.set_ingress_cap(edit.ingress_cap->bits_per_second);
-  if (edit.egress_cap) patch.set_egress_cap(edit.egress_cap->bits_per_second);
+  write_edit(edit, patch);
   patch.set_add(pack_members(edit.add));
   patch.set_remove(pack_members(edit.remove));
   patch.set_move(pack_members(edit.move));
-  patch.set_may_be_unlimited(edit.ingress_cap == kUnlimited || edit.egress_cap == kUnlimited);
   patch.set_remove_ceilings(pack_members(edit.remove_ceilings));
   for (const Ceiling& ceiling : edit.set_ceilings) *patch.add_set_ceilings() = to_spec(ceiling);
   patch.set_remove_minimums(pack_members(edit.remove_minimums));
@@ -88,9 +83,8 @@ absl::Status delete_group(const NodeLink& link, const Request& request, const Re
 }
 
 Json describe(const Group& group, bool with_members) {
-  Json json = to_json(with_members ? definition_of(group) : GroupDefinition{group.name, group.limits});
-  if (!with_members) json.erase("members");
-  if (group.is_protected) json["protected"] = true;
+  Json json{{"name", group.name}};
+  json.update(with_members ? to_json(definition_of(group)) : to_json(edit_of(group.plan)));
   json["member_count"] = group.member_count;
   json["version"] = group.version;
   return json;
@@ -206,21 +200,6 @@ absl::Status list_changes(const NodeLink& link, const Request& request, const Re
 }
 
 }  // namespace
-
-wire::GroupSpec spec_of(const GroupDefinition& group) {
-  wire::GroupSpec spec = to_spec(group.limits, group.members, group.ceilings, group.minimums);
-  if (group.is_protected) spec.set_is_protected(*group.is_protected);
-  return spec;
-}
-
-GroupDefinition definition_of(const Group& group) {
-  return {group.name,
-          group.limits,
-          group.members(),
-          {group.ceilings.begin(), group.ceilings.end()},
-          group.is_protected ? std::optional(true) : std::nullopt,
-          group.minimums};
-}
 
 void add_group_routes(http::Router& router, const NodeLink& link) {
   using enum http::Access;

@@ -1,8 +1,6 @@
 #pragma once
 
 #include "admin/node_link.h"
-#include "config/group.h"
-#include "csv/group_definition.h"
 #include "http/router.h"
 
 namespace tidegate::admin {
@@ -16,10 +14,6 @@ void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck c
 // These work without a majority.
 void add_status_routes(http::Router& router, const NodeLink& link, HostProblems host_problems,
                        HostProblems host_notes);
-
-// Between a group as operators state it and as the configuration keeps it.
-[[nodiscard]] wire::GroupSpec spec_of(const GroupDefinition& group);
-[[nodiscard]] GroupDefinition definition_of(const Group& group);
 
 void add_event_routes(http::Router& router, const NodeLink& link);
 void add_limits_routes(http::Router& router, const NodeLink& link);

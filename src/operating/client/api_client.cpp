@@ -45,11 +45,6 @@ absl::StatusOr<Result> read_answer(const absl::StatusOr<http::Response>& respons
   }
 }
 
-absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& response) {
-  return read_answer<std::uint64_t>(response,
-                                    [](const Json& json) { return json.at("version").get<std::uint64_t>(); });
-}
-
 // Such as a gateway's 504, or the page that it shows instead. It says nothing of what the replica behind it
 // did, so a write may be saved, unless the gateway has refused the request itself. It may forbid an answer
 // too.
@@ -237,6 +232,13 @@ absl::StatusOr<std::string> ApiClient::get(std::string path, http::Fields query)
   auto response = call({.method = "GET", .path = std::move(path), .query = std::move(query)});
   if (!response.ok()) return response.status();
   return std::move(response->body);
+}
+
+absl::StatusOr<std::uint64_t> ApiClient::version_in(const absl::StatusOr<http::Response>& response) {
+  return read_answer<std::uint64_t>(response, [this](const Json& json) {
+    last_write_changed_ = !json.contains("changed") || json["changed"] != false;
+    return json.at("version").get<std::uint64_t>();
+  });
 }
 
 absl::StatusOr<std::uint64_t> ApiClient::put_group(const GroupDefinition& group,

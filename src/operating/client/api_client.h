@@ -80,6 +80,9 @@ class ApiClient {
                                            const WriteOptions& options = {});
   absl::StatusOr<std::uint64_t> delete_group(std::string_view name, const WriteOptions& options = {});
 
+  // False if the last of those found all as it asks, and so returned the version that the group had.
+  [[nodiscard]] bool last_write_changed() const { return last_write_changed_; }
+
   // Creates or replaces any number of groups, all or nothing.
   absl::StatusOr<std::uint64_t> load_groups(std::span<const GroupDefinition> groups);
 
@@ -116,12 +119,15 @@ class ApiClient {
  private:
   ApiClient() = default;
 
+  [[nodiscard]] absl::StatusOr<std::uint64_t> version_in(const absl::StatusOr<http::Response>& response);
+
   [[nodiscard]] absl::StatusOr<http::Response> send_while_alive(http::Request& request,
                                                                 std::chrono::milliseconds attempt);
 
   ClientOptions options_;
   std::vector<std::unique_ptr<http::Connection>> connections_;  // By endpoint.
   std::size_t current_ = 0;                                     // The one that answered last.
+  bool last_write_changed_ = true;
 };
 
 }  // namespace tidegate

@@ -19,19 +19,37 @@ namespace tidegate {
 namespace {
 
 constexpr std::size_t kMaxFields = 256;
+constexpr int kMaxDepth = 16;
+constexpr std::size_t kMaxNested = 10'000;  // Objects, lists and their contents where no call takes any.
 
 absl::Status wrong_type(std::string_view wanted, const Json& value) {
   return absl::InvalidArgumentError(fmt::format("must be {}, not {}", wanted, excerpt(value.dump())));
 }
 
-absl::StatusOr<Mode> read_mode(const Json& value) {
+// Each type of a plan's fields, from and to JSON.
+absl::StatusOr<Rate> read_as(Rate /*type*/, const Json& value) { return read_cap(value); }
+
+absl::StatusOr<Mode> read_as(Mode /*type*/, const Json& value) {
   return value.is_string() ? parse_mode(value.get_ref<const std::string&>())
                            : wrong_type("strict, loose or exempt", value);
 }
 
-absl::StatusOr<bool> read_flag(const Json& value) {
+absl::StatusOr<bool> read_as(bool /*type*/, const Json& value) {
   if (!value.is_boolean()) return wrong_type("true or false", value);
   return value.get<bool>();
+}
+
+Json json_of(Rate cap) { return cap_json(cap); }
+Json json_of(Mode mode) { return to_string(mode); }
+Json json_of(bool flag) { return flag; }
+
+Json plan_json(const auto& edit) {
+  Json json = Json::object();
+  const auto write = [&json](const auto& field, const auto& value) {
+    if (value) json[field.name] = json_of(*value);
+  };
+  for_each_plan_field(write, edit);
+  return json;
 }
 
 absl::StatusOr<std::vector<Prefix>> read_members(const Json& value) {
@@ -72,6 +90,14 @@ class FieldReader {
     if (!object_.contains(field))
       status_.Update(in_context(field, absl::InvalidArgumentError("is required")));
     optional(field, into, read);
+  }
+
+  void plan(auto& edit, bool is_whole) {
+    const auto read_field = [&]<typename Value>(const auto& field, std::optional<Value>& into) {
+      const auto read = [](const Json& value) { return read_as(Value{}, value); };
+      is_whole&& field.is_required ? required(field.name, into, read) : optional(field.name, into, read);
+    };
+    for_each_plan_field(read_field, edit);
   }
 
   // A misspelt field must not pass for an absent one.
@@ -157,13 +183,15 @@ class BodyGuard {
 
   void see(int depth, Json::parse_event_t event, const Json& parsed) {
     using enum Json::parse_event_t;
+    const bool opens = event == object_start || event == array_start;
     const bool opens_item = list_ != &members_ && depth == 2 && event == object_start;
-    if ((depth > 0 && event == object_start && !opens_item) || (depth > 1 && event == array_start))
+    const bool is_nested = opens && depth > 0 && !opens_item && (depth > 1 || event == object_start);
+    if (depth > kMaxDepth || ((is_nested || depth > (list_ == &members_ ? 2 : 3)) && ++nested_ > kMaxNested))
       throw std::invalid_argument(field_ + ": is nested too deeply");
-    if (depth == 2 && event != object_end && ++list_->count > list_->most)
+    if (depth == 2 && (opens || event == value) && ++list_->count > list_->most)
       throw std::length_error(
           fmt::format("{}: a call takes at most {} {}", field_, list_->most, list_->name));
-    if (opens_item) inner_fields_.clear();
+    if (event == object_start) fields_.at(depth + 1).clear();
     if (event != key) return;
     const auto& name = parsed.get_ref<const std::string&>();
     if (depth == 1) {
@@ -172,7 +200,7 @@ class BodyGuard {
       if (name == "ceilings" || name == "set_ceilings") list_ = &ceilings_;
       if (name == "minimums" || name == "set_minimums") list_ = &minimums_;
     }
-    std::set<std::string>& seen = depth == 1 ? fields_ : inner_fields_;
+    std::set<std::string>& seen = fields_.at(depth);
     if (!seen.insert(excerpt(name)).second) throw std::invalid_argument(excerpt(name) + ": is given twice");
     if (seen.size() > kMaxFields) throw std::invalid_argument("body: has too many fields");
   }
@@ -185,8 +213,8 @@ class BodyGuard {
   };
 
   std::string field_ = "body";
-  std::set<std::string> fields_;
-  std::set<std::string> inner_fields_;
+  std::array<std::set<std::string>, kMaxDepth + 2> fields_;  // Of the object that is open at each depth.
+  std::size_t nested_ = 0;
   Tally members_{"members", kMaxGroupMembers};
   Tally ceilings_{"ceilings", kMaxGroupCeilings};
   Tally minimums_{"minimums", kMaxGroupMinimums};
@@ -249,13 +277,11 @@ Json to_json(const Minimum& minimum) {
   return json;
 }
 
+Json to_json(const PlanEdit& plan) { return plan_json(plan); }
+
 Json to_json(const GroupDefinition& group) {
-  Json json{{"name", group.name},
-            {"mode", to_string(group.limits.mode)},
-            {"shadow", group.limits.shadow},
-            {"ingress_cap", cap_json(group.limits.cap(Direction::kIngress))},
-            {"egress_cap", cap_json(group.limits.cap(Direction::kEgress))}};
-  if (group.is_protected) json["protected"] = *group.is_protected;
+  Json json{{"name", group.name}};
+  json.update(plan_json(group.plan()));
   json["members"] = to_json(group.members);
   if (!group.ceilings.empty()) json["ceilings"] = to_json(group.ceilings);
   if (!group.minimums.empty()) json["minimums"] = to_json(group.minimums);
@@ -263,12 +289,7 @@ Json to_json(const GroupDefinition& group) {
 }
 
 Json to_json(const GroupEdit& edit) {
-  Json json = Json::object();
-  if (edit.mode) json["mode"] = to_string(*edit.mode);
-  if (edit.shadow) json["shadow"] = *edit.shadow;
-  if (edit.is_protected) json["protected"] = *edit.is_protected;
-  if (edit.ingress_cap) json["ingress_cap"] = cap_json(*edit.ingress_cap);
-  if (edit.egress_cap) json["egress_cap"] = cap_json(*edit.egress_cap);
+  Json json = plan_json(edit);
   if (!edit.add.empty()) json["add_members"] = to_json(edit.add);
   if (!edit.remove.empty()) json["remove_members"] = to_json(edit.remove);
   if (!edit.move.empty()) json["move_members"] = to_json(edit.move);
@@ -289,13 +310,11 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
         "members: missing, as in a listing's summary. GET the whole group first, or use PATCH");
   }
   FieldReader reader(object);
-  reader.optional("mode", group.limits.mode, read_mode);
-  reader.optional("shadow", group.limits.shadow, read_flag);
-  reader.required("ingress_cap", group.limits.caps[0], read_cap);
-  reader.required("egress_cap", group.limits.caps[1], read_cap);
+  PlanEdit plan;
+  reader.plan(plan, /*is_whole=*/true);
+  group.edit_plan(plan);
   reader.optional("members", group.members, read_members);
   reader.optional("ceilings", group.ceilings, std::bind_front(read_ceilings, kUnlimited));
-  reader.optional("protected", group.is_protected, read_flag);
   reader.optional("minimums", group.minimums, read_minimums);
   if (absl::Status status = reader.finish({"name", "version", "member_count"}); !status.ok()) return status;
   return group;
@@ -304,16 +323,12 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
 absl::StatusOr<GroupEdit> edit_from_json(const Json& object) {
   GroupEdit edit;
   FieldReader reader(object);
-  reader.optional("mode", edit.mode, read_mode);
-  reader.optional("shadow", edit.shadow, read_flag);
-  reader.optional("ingress_cap", edit.ingress_cap, read_cap);
-  reader.optional("egress_cap", edit.egress_cap, read_cap);
+  reader.plan(edit, /*is_whole=*/false);
   reader.optional("add_members", edit.add, read_members);
   reader.optional("remove_members", edit.remove, read_members);
   reader.optional("move_members", edit.move, read_members);
   reader.optional("remove_ceilings", edit.remove_ceilings, read_members);
   reader.optional("set_ceilings", edit.set_ceilings, std::bind_front(read_ceilings, Rate{}));
-  reader.optional("protected", edit.is_protected, read_flag);
   reader.optional("remove_minimums", edit.remove_minimums, read_members);
   reader.optional("set_minimums", edit.set_minimums, read_minimums);
   if (absl::Status status = reader.finish(); !status.ok()) return status;

@@ -12,8 +12,9 @@ namespace tidegate {
 
 using Json = nlohmann::ordered_json;
 
-// A request's body: an object of scalars, lists of scalars and lists of ceilings or minimums. Deeper nesting
-// and repeated fields are refused before they can cost memory or hide a value.
+// A request's body: an object of scalars, lists of scalars and lists of ceilings or minimums. It may hold a
+// little else, for its reader to name. More, and repeated fields, are refused before they can cost memory or
+// hide a value.
 [[nodiscard]] absl::StatusOr<Json> parse_json_object(std::string_view text);
 
 // From bits a second, or from text with a unit.
@@ -23,6 +24,7 @@ using Json = nlohmann::ordered_json;
 // One line. Bytes that are not UTF-8 are replaced.
 [[nodiscard]] std::string to_text(const Json& json);
 
+[[nodiscard]] Json to_json(const PlanEdit& plan);
 [[nodiscard]] Json to_json(const Ceiling& ceiling);
 [[nodiscard]] Json to_json(const Minimum& minimum);
 [[nodiscard]] Json to_json(const GroupDefinition& group);

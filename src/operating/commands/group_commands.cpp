@@ -30,9 +30,11 @@ struct Write {
            const std::function<absl::StatusOr<std::uint64_t>(ApiClient&)>& change) const {
     ApiClient client = connect(*target);
     const std::uint64_t version = or_fail(change(client));
+    const bool changed = client.last_write_changed();
     report_rollout(client, *target, *wait,
-                   fmt::format("{} {} at version {}.\n", done, printable(group), version),
-                   {{"name", group}, {"version", version}});
+                   fmt::format("{} {} at version {}.\n", changed ? done : "Nothing to change in",
+                               printable(group), version),
+                   {{"name", group}, {"version", version}, {"changed", changed}});
   }
 };
 
@@ -128,11 +130,10 @@ absl::StatusOr<std::uint64_t> put_over(ApiClient& client, GroupDefinition base, 
     return absl::InvalidArgumentError(
         fmt::format("creating {} needs --cap, or --ingress-cap and --egress-cap", base.name));
   }
-  base.limits.caps = {edit.ingress_cap.value_or(base.limits.caps[0]),
-                      edit.egress_cap.value_or(base.limits.caps[1])};
-  base.limits.mode = edit.mode.value_or(base.limits.mode);
-  base.limits.shadow = edit.shadow.value_or(base.limits.shadow);
-  base.is_protected = edit.is_protected;
+  PlanEdit named;
+  apply_edit(edit, named);
+  base.is_protected.reset();
+  base.edit_plan(named);
   if (members) {
     base.members = *members;
     const std::vector<Prefix> cover = cover_of(*members);

@@ -8,22 +8,29 @@
 #include "absl/status/statusor.h"
 #include "base/address.h"
 #include "base/ceiling.h"
-#include "base/group.h"
 #include "base/minimum.h"
+#include "config/group.h"
 
 namespace tidegate {
 
 // A group as its operator states it, in a file or in an API call.
 struct GroupDefinition {
   std::string name;
-  GroupLimits limits;
+  GroupLimits limits;  // As sold.
   std::vector<Prefix> members;
   std::vector<Ceiling> ceilings;
   std::optional<bool> is_protected;  // From deletion. Unless it is stated, a group stays as it is.
   std::vector<Minimum> minimums;
 
   bool operator==(const GroupDefinition&) const = default;
+
+  [[nodiscard]] PlanEdit plan() const;
+  void edit_plan(const PlanEdit& edit);
+  [[nodiscard]] wire::GroupSpec spec() const { return to_spec(plan(), members, ceilings, minimums); }
 };
+
+// It has the plan, and none of the passing states.
+[[nodiscard]] GroupDefinition definition_of(const Group& group);
 
 // In any letter case. An error quotes the text and gives the cause; the caller adds the field's name.
 [[nodiscard]] absl::StatusOr<Mode> parse_mode(std::string_view text);

@@ -21,19 +21,6 @@
 namespace tidegate::csv {
 namespace {
 
-enum Cell : std::uint8_t {
-  kName,
-  kMode,
-  kIngressCap,
-  kEgressCap,
-  kMembers,
-  kShadow,
-  kCeilings,
-  kProtected,
-  kMinimums,
-  kLastRow
-};
-
 bool lists_members(const std::string& cell) {
   return !parse_members(cell).value_or(std::vector<Prefix>{}).empty();
 }
@@ -63,6 +50,18 @@ constexpr std::array<Column, 10> kColumns{
      {.name = "minimums", .required = false, .is_list = lists_rates},
      {.name = "last_row", .required = false, .is_flag = is_flag}}};
 
+// A column's place in a Row.
+constexpr std::size_t cell_of(std::string_view name) {
+  return std::ranges::find(kColumns, name, &Column::name) - kColumns.begin();
+}
+
+constexpr std::size_t kName = cell_of("name");
+constexpr std::size_t kMembers = cell_of("members");
+constexpr std::size_t kCeilings = cell_of("ceilings");
+constexpr std::size_t kProtected = cell_of("protected");
+constexpr std::size_t kMinimums = cell_of("minimums");
+constexpr std::size_t kLastRow = cell_of("last_row");
+
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
 std::string plain_number(const std::string& cell) {
   static const std::regex grouped(R"(\d{1,3}([,. '])\d{3}(\1\d{3})+( ?[a-zA-Z/]*))");
@@ -81,6 +80,13 @@ absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {
   return rate.ok() || (cap.ok() && (*cap == kUnlimited || *cap == kBlocked)) ? std::move(cap)
                                                                              : std::move(rate);
 }
+
+// Each type of a plan's fields, from and to a cell.
+auto parse_cell(const std::string& cell, char separator, Rate) { return parse_cap_cell(cell, separator); }
+auto parse_cell(const std::string& cell, char /*separator*/, Mode) { return parse_mode(cell); }
+auto parse_cell(const std::string& cell, char /*separator*/, bool) { return parse_flag(cell); }
+std::string cell_text(bool flag) { return flag ? "true" : "false"; }
+std::string cell_text(auto value) { return std::string(to_string(value)); }
 
 absl::StatusOr<Rate> parse_ceiling_cap(const std::string& word, const std::string& text, char separator) {
   TIDEGATE_ASSIGN(const Rate cap, parse_cap_cell(text, separator));
@@ -138,13 +144,13 @@ std::optional<int> length_of_mask(const Prefix& word) {
 bool is_meant_as_a_group(const Row& row) {
   const auto members = parse_members(row.cells[kMembers]);
   return !row.cells[kName].starts_with('#') &&
-         (parse_mode(row.cells[kMode]).ok() || (members.ok() && !members->empty()));
+         (parse_mode(row.cells[cell_of("mode")]).ok() || (members.ok() && !members->empty()));
 }
 
 absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   GroupDefinition group{.name = row.cells[kName]};
   absl::Status status;
-  const auto read = [&](Cell cell, auto& into, auto parse) {
+  const auto read = [&](std::size_t cell, auto& into, auto parse) {
     auto value = parse(row.cells[cell]);
     if (value.ok()) {
       into = *std::move(value);
@@ -154,13 +160,15 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   };
   if (const auto refusal = check_name(group.name))
     return absl::InvalidArgumentError("name: " + refusal->message);
-  const auto cap_in = [&row](const std::string& cell) { return parse_cap_cell(cell, row.separator); };
-  read(kMode, group.limits.mode, parse_mode);
-  read(kIngressCap, group.limits.caps[0], cap_in);
-  read(kEgressCap, group.limits.caps[1], cap_in);
+  PlanEdit plan;
+  const auto read_field = [&]<typename Value>(const auto& field, std::optional<Value>& into) {
+    const std::size_t cell = cell_of(field.name);
+    if (!kColumns.at(cell).required && row.cells[cell].empty()) return;
+    read(cell, into, [&row](const std::string& text) { return parse_cell(text, row.separator, Value{}); });
+  };
+  for_each_plan_field(read_field, plan);
+  group.edit_plan(plan);
   read(kMembers, group.members, parse_members);
-  read(kShadow, group.limits.shadow, parse_flag);
-  if (!row.cells[kProtected].empty()) read(kProtected, group.is_protected, parse_flag);
   read(kCeilings, group.ceilings, [&row](const std::string& cell) {
     return parse_rated<Ceiling>(cell, row.separator, kMaxGroupCeilings, parse_ceiling_cap);
   });
@@ -225,11 +233,24 @@ bool may_be_a_cut_export(std::string_view bytes) {
   if (bytes.ends_with('\n') || !bytes.starts_with("name,mode,ingress_cap,egress_cap,members")) return false;
   if (bytes.find_first_of("\r\n") == std::string_view::npos) return true;
   const std::string_view header = bytes.substr(0, bytes.find('\n') + 1);
-  const auto has = [&](Cell cell) { return header.find(kColumns[cell].name) != std::string_view::npos; };
+  const auto has = [&](std::size_t cell) {
+    return header.find(kColumns[cell].name) != std::string_view::npos;
+  };
   return header == groups_header({has(kCeilings), has(kProtected), has(kMinimums)}) &&
          (bytes.ends_with(',') || has(kMinimums) || (has(kCeilings) && !has(kProtected))) &&
          std::ranges::count(bytes, ',') ==
              std::ranges::count(header, ',') * (1 + std::ranges::count(bytes, '\n'));
+}
+
+// What `text_of` gives for each column that an export has.
+std::vector<std::string_view> shown(ExtraColumns extra, const auto& text_of) {
+  std::vector<std::string_view> texts;
+  for (std::size_t cell = 0; cell < kColumns.size(); ++cell) {
+    if ((cell != kCeilings || extra.ceilings) && (cell != kProtected || extra.protection) &&
+        (cell != kMinimums || extra.minimums) && (cell != kLastRow || extra.last_row))
+      texts.emplace_back(text_of(cell));
+  }
+  return texts;
 }
 
 }  // namespace
@@ -323,27 +344,27 @@ GroupsFile read_groups(std::string_view bytes) {
 }
 
 std::string groups_header(ExtraColumns extra) {
-  return fmt::format("name,mode,ingress_cap,egress_cap,members,shadow{}{}{}{}\n",
-                     extra.ceilings ? ",ceilings" : "", extra.protection ? ",protected" : "",
-                     extra.minimums ? ",minimums" : "", extra.last_row ? ",last_row" : "");
+  return fmt::format("{}\n",
+                     fmt::join(shown(extra, [](std::size_t cell) { return kColumns.at(cell).name; }), ","));
 }
 
 void append_group(std::string& text, const GroupDefinition& group, ExtraColumns extra, bool is_last) {
-  std::string members;
+  std::array<std::string, kColumns.size()> cells;
+  std::string& members = cells[kMembers];
   for (Prefix member : group.members) {
     if (length_of_mask(member)) member.spelled_length = true;
     members.append(members.empty() ? "" : " ").append(to_string(member));
   }
-  const std::array caps = {to_string(group.limits.caps[0]), to_string(group.limits.caps[1])};
-  const std::string ceilings = write_rated(group.ceilings);
-  const std::string minimums = write_rated(group.minimums);
-  std::vector<std::string_view> cells = {group.name, to_string(group.limits.mode),          caps[0], caps[1],
-                                         members,    group.limits.shadow ? "true" : "false"};
-  if (extra.ceilings) cells.emplace_back(ceilings);
-  if (extra.protection) cells.emplace_back(group.is_protected.value_or(false) ? "true" : "false");
-  if (extra.minimums) cells.emplace_back(minimums);
-  if (extra.last_row) cells.emplace_back(is_last ? "true" : "false");
-  append_row(text, cells);
+  cells[kName] = group.name;
+  cells[kCeilings] = write_rated(group.ceilings);
+  cells[kMinimums] = write_rated(group.minimums);
+  cells[kLastRow] = cell_text(is_last);
+  const PlanEdit plan = group.plan();
+  const auto write = [&]<typename Value>(const auto& field, const std::optional<Value>& value) {
+    cells.at(cell_of(field.name)) = cell_text(value.value_or(Value{}));
+  };
+  for_each_plan_field(write, plan);
+  append_row(text, shown(extra, [&cells](std::size_t cell) -> std::string_view { return cells.at(cell); }));
 }
 
 std::string write_groups(std::span<const GroupDefinition> groups) {

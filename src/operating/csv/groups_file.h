@@ -47,10 +47,13 @@ struct ExtraColumns {
   bool minimums = false;
   bool last_row = false;  // By which a reader knows that the file is whole.
 
+  static bool is_protected(const Group& group) { return group.plan.is_protected; }
+  static bool is_protected(const GroupDefinition& group) { return group.is_protected == true; }
+
   void add_for(const auto& group) {
     ceilings |= !group.ceilings.empty();
     minimums |= !group.minimums.empty();
-    protection |= std::optional<bool>(group.is_protected).value_or(false);
+    protection |= is_protected(group);
   }
 };
 

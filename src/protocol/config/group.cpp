@@ -14,31 +14,30 @@
 
 namespace tidegate {
 
-std::vector<Prefix> Group::members() const { return unpack_members(packed_members).value(); }
-
-std::vector<Prefix> Group::cover() const { return unpack_members(disjoint()).value(); }
+void Group::derive_limits() {
+  const std::uint64_t serial = limits.serial;
+  limits = limits_in_force(plan, passing);
+  limits.serial = serial;
+}
 
 void Group::set_members(std::span<const Prefix> members, std::span<const Prefix> cover) {
   member_count = members.size();
   member_weight = weight_of(members);
-  has_mapped_members = std::ranges::any_of(members, is_mapped, &Prefix::base);
-  packed_members = pack_members(members);
-  packed_cover = std::ranges::equal(members, cover) ? std::string() : pack_members(cover);
+  mapped_count = std::ranges::count_if(members, is_mapped, &Prefix::base);
+  packed_members = PackedList(members);
+  packed_cover = std::ranges::equal(members, cover) ? PackedList() : PackedList(cover);
 }
 
 wire::GroupSpec Group::spec() const {
-  wire::GroupSpec spec;
-  write_limits(limits, spec);
-  spec.set_members(packed_members);
-  spec.set_may_be_unlimited(std::ranges::count(limits.caps, kUnlimited) > 0);
-  if (is_protected) spec.set_is_protected(true);
+  wire::GroupSpec spec = to_spec(edit_of(plan), {}, {}, minimums);
+  spec.set_members(packed_members.bytes());
+  if (passing != PassingStates{}) *spec.mutable_passing() = to_spec(passing);
   for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
-  for (const Minimum& minimum : minimums) *spec.add_minimums() = to_spec(minimum);
   return spec;
 }
 
 bool Group::is_like(const Group& other) const {
-  return limits == other.limits && is_protected == other.is_protected &&
+  return plan == other.plan && passing == other.passing && limits.serial == other.limits.serial &&
          packed_members == other.packed_members && minimums == other.minimums &&
          std::ranges::equal(ceilings, other.ceilings,
                             [](const Ceiling& a, const Ceiling& b) { return a == b; });
@@ -49,9 +48,11 @@ const PlacedCeiling* Group::ceiling_over(const Prefix& member) const {
   return next != ceilings.begin() && next[-1].member.contains(member) ? &next[-1] : nullptr;
 }
 
-wire::GroupSpec to_spec(const GroupLimits& limits, std::span<const Prefix> members,
+wire::GroupSpec to_spec(const PlanEdit& plan, std::span<const Prefix> members,
                         std::span<const Ceiling> ceilings, std::span<const Minimum> minimums) {
-  wire::GroupSpec spec = Group{.limits = limits, .packed_members = pack_members(members)}.spec();
+  wire::GroupSpec spec;
+  write_edit(plan, spec);
+  spec.set_members(pack_members(members));
   for (const Ceiling& ceiling : ceilings) *spec.add_ceilings() = to_spec(ceiling);
   for (const Minimum& minimum : minimums) *spec.add_minimums() = to_spec(minimum);
   return spec;
@@ -108,25 +109,32 @@ Refusal overlap(const Prefix& member, const std::string& group, const Prefix& he
           fmt::format("{} overlaps {} of group '{}'", to_string(member), to_string(held), holder), group};
 }
 
+std::optional<Refusal> edit_plan(const PlanEdit& edit, Rate min_cap, bool may_be_unlimited, Group& group) {
+  for (const auto& [direction, cap] :
+       {std::pair(Direction::kIngress, edit.ingress_cap), std::pair(Direction::kEgress, edit.egress_cap)}) {
+    if (auto refusal = cap ? check_cap(*cap, direction, min_cap, may_be_unlimited) : std::nullopt)
+      return refusal;
+  }
+  apply_edit(edit, group.plan);
+  group.derive_limits();
+  return std::nullopt;
+}
+
 std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Group& group,
                                   std::vector<Prefix>& cover) {
   if (auto refusal = check_name(group.name)) return refusal;
-  group.limits = limits_of(spec, group.limits.serial);
+  if (spec.has_passing()) group.passing = passing_of(spec.passing());
   const auto named = [&](std::optional<Refusal> refusal) {
     if (refusal) refusal->group = group.name;
     return refusal;
   };
-  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
-    if (auto refusal = check_cap(group.limits.cap(direction), direction, min_cap, spec.may_be_unlimited()))
-      return named(refusal);
-  }
+  if (auto refusal = edit_plan(edit_in(spec), min_cap, spec.may_be_unlimited(), group)) return named(refusal);
   const auto members = unpack_members(spec.members());
   if (!members) return Refusal{.field = "members", .message = "the list is malformed", .group = group.name};
   if (members->size() > kMaxGroupMembers) return too_many_members(group.name);
   cover = cover_of(*members);
   group.set_members(*members, cover);
   group.ceilings.clear();
-  if (spec.has_is_protected()) group.is_protected = spec.is_protected();
   if (auto refusal = set_ceilings(spec.ceilings(), min_cap, cover, group)) return named(refusal);
   group.minimums.clear();
   if (auto refusal = set_minimums(spec.minimums(), cover, group)) return named(refusal);

@@ -13,6 +13,8 @@
 #include "base/ceiling.h"
 #include "base/group.h"
 #include "base/minimum.h"
+#include "config/plan.h"
+#include "config/state/packed_list.h"
 #include "config/state/paged_vector.h"
 #include "config/state/refusal.h"
 #include "wire/config.pb.h"
@@ -23,7 +25,7 @@ namespace tidegate {
 using ConfigVersion = std::uint64_t;
 
 // What the API's commands ask for.
-inline constexpr wire::Rules kPresentRules = wire::FIFTH_RULES;
+inline constexpr wire::Rules kPresentRules = wire::SIXTH_RULES;
 
 // In place of a time, for a stage or an upload that no wall clock ends.
 inline constexpr std::int64_t kUntimed = INT64_MAX;
@@ -50,30 +52,40 @@ inline constexpr std::size_t kSlotWeight = 4;  // Of a group or a ceiling, besid
 struct PlacedCeiling : Ceiling {
   GroupId id = kNoGroup;
   std::uint64_t serial = 0;
+
+  bool operator==(const PlacedCeiling&) const = default;
 };
 
 struct Group {
   std::string name;
   GroupId id = kNoGroup;
-  GroupLimits limits;
+  GroupLimits limits;         // In force. But for its serial, only derive_limits() writes it.
   ConfigVersion version = 0;  // Rises with each change to this group.
+  GroupPlan plan;
+  PassingStates passing;
   std::size_t member_count = 0;
   std::size_t member_weight = 0;
-  std::string packed_members;  // As they were given. A group's own members may overlap.
-  std::string packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
-  bool has_mapped_members = false;      // See mapped_members.h.
-  bool is_protected = false;            // From deletion.
+  std::size_t mapped_count = 0;  // See mapped_members.h.
+  PackedList packed_members;     // As they were given. A group's own members may overlap.
+  PackedList packed_cover;  // Empty if the members are their own cover. Kept so that an edit need not sort.
   std::vector<PlacedCeiling> ceilings;  // Sorted, disjoint, and each wholly among the members.
   std::vector<Minimum> minimums;        // Likewise.
 
-  [[nodiscard]] std::vector<Prefix> members() const;
-  [[nodiscard]] std::vector<Prefix> cover() const;
+  void derive_limits();  // After any change of `plan` or `passing`.
+
+  [[nodiscard]] std::vector<Prefix> members() const { return packed_members.unpack(); }
+  [[nodiscard]] std::vector<Prefix> cover() const { return disjoint().unpack(); }
   void set_members(std::span<const Prefix> members, std::span<const Prefix> cover);
 
-  // The same addresses as a packed cover.
-  [[nodiscard]] std::string_view disjoint() const {
+  // The same addresses as a cover.
+  [[nodiscard]] const PackedList& disjoint() const {
     return packed_cover.empty() ? packed_members : packed_cover;
   }
+  // A part of that, with at least the prefixes that overlap another cover.
+  [[nodiscard]] std::vector<Prefix> cover_near(std::span<const Prefix> other) const {
+    return disjoint().unpack(disjoint().runs_near(other));
+  }
+  [[nodiscard]] bool has_nested_members() const { return disjoint().size() != packed_members.size(); }
 
   [[nodiscard]] wire::GroupSpec spec() const;
   [[nodiscard]] std::size_t weight() const { return member_weight + 2 * kSlotWeight * ceilings.size(); }
@@ -113,17 +125,7 @@ using GroupSlots = PagedVector<Group>;
 
 [[nodiscard]] std::vector<GroupPtr> sorted_by_name(const GroupSlots& groups);
 
-[[nodiscard]] Mode mode_of(const auto& message) {
-  if (message.exempt()) return Mode::kExempt;
-  return message.loose() ? Mode::kLoose : Mode::kStrict;
-}
-
-void write_mode(Mode mode, auto& message) {
-  message.set_loose(mode == Mode::kLoose);
-  message.set_exempt(mode == Mode::kExempt);
-}
-
-// For wire::GroupSpec and wire::GroupEdit, which name these fields alike.
+// The limits in force, in a wire::GroupEdit.
 template <typename Message>
 [[nodiscard]] GroupLimits limits_of(const Message& message, std::uint64_t serial = 0) {
   return {.caps = {Rate{message.ingress_cap()}, Rate{message.egress_cap()}},
@@ -140,7 +142,7 @@ void write_limits(const GroupLimits& limits, Message& message) {
   message.set_shadow(limits.shadow);
 }
 
-[[nodiscard]] wire::GroupSpec to_spec(const GroupLimits& limits, std::span<const Prefix> members,
+[[nodiscard]] wire::GroupSpec to_spec(const PlanEdit& plan, std::span<const Prefix> members,
                                       std::span<const Ceiling> ceilings,
                                       std::span<const Minimum> minimums = {});
 
@@ -158,7 +160,11 @@ void write_limits(const GroupLimits& limits, Message& message) {
 [[nodiscard]] Refusal overlap(const Prefix& member, const std::string& group, const Prefix& held,
                               const std::string& holder);
 
-// Gives a named group the caps, mode, members and ceilings of `spec`, if they pass the checks above.
+// Gives a group the fields of its plan that `edit` states, if they pass the checks above.
+[[nodiscard]] std::optional<Refusal> edit_plan(const PlanEdit& edit, Rate min_cap, bool may_be_unlimited,
+                                               Group& group);
+
+// Likewise gives a named group all that `spec` has.
 [[nodiscard]] std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Group& group,
                                                 std::vector<Prefix>& cover);
 

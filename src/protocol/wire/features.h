@@ -27,4 +27,7 @@ inline constexpr Feature kFarServersInDetail{kThirdLevel};
 // An attached server's heartbeats say in words what is wrong with its ports.
 inline constexpr Feature kNamedPortFaults{kThirdLevel};
 
+// Groups can be boosted and suspended, and a write that changes nothing takes no version: SIXTH_RULES.
+inline constexpr Feature kPassingStates{kThirdLevel};
+
 }  // namespace tidegate

@@ -5,6 +5,7 @@
 #include "absl/status/statusor.h"
 #include "base/level.h"
 #include "wire/config.pb.h"
+#include "wire/features.h"
 
 // The levels that this program knows, and what its commands look like at each. See docs/developers/levels.md.
 // tests/upgrade/next_level.cpp takes the place of levels.cpp in a program that poses as the next release.
@@ -14,6 +15,7 @@ namespace tidegate {
 
 // The newest that a command may ask for.
 [[nodiscard]] constexpr wire::Rules newest_rules_at(Level level) {
+  if (has(level, kPassingStates)) return wire::SIXTH_RULES;
   return level == kFirstLevel ? wire::FOURTH_RULES : wire::FIFTH_RULES;
 }
 

@@ -288,7 +288,7 @@ Json group_json(const ExplainedGroup& group, const telemetry::Explanation& expla
                {"partly", group.partly},
                {"also_in", group.also_in},
                {"deleted", group.present == nullptr},
-               {"protected", group.present && group.present->is_protected},
+               {"protected", group.present && group.present->plan.is_protected},
                {"mode", to_string(then.mode)},
                {"shadow", then.shadow},
                {"from", format_time(explanation.span.from)},

@@ -15,12 +15,6 @@ using telemetry::MemberChange;
 
 constexpr Duration kSweepInterval = 1h;  // For the names of deleted groups.
 
-std::string lacking_in(const std::vector<Prefix>& cover, const std::vector<Prefix>& other) {
-  std::vector<Prefix> difference;
-  std::ranges::set_difference(cover, other, std::back_inserter(difference));
-  return pack_members(difference);
-}
-
 MemberChange change_of(const Group& group, bool created, std::string departed, std::string arrived) {
   return {group.limits.serial, group.name,        group.limits.mode, created,
           std::move(departed), std::move(arrived)};
@@ -33,6 +27,7 @@ bool is_same_group(const GroupPtr& before, const GroupPtr& after) {
 // A ceiling that is absent on one side counts as unlimited there.
 std::vector<CeilingChange> compare_ceilings(std::span<const PlacedCeiling> before,
                                             std::span<const PlacedCeiling> after) {
+  if (std::ranges::equal(before, after)) return {};
   std::map<Prefix, std::pair<PlacedCeiling, PlacedCeiling>> by_member;
   for (const PlacedCeiling& ceiling : before) by_member[ceiling.member].first = ceiling;
   for (const PlacedCeiling& ceiling : after) by_member[ceiling.member].second = ceiling;
@@ -53,24 +48,20 @@ std::vector<CeilingChange> compare_ceilings(std::span<const PlacedCeiling> befor
 void compare(const GroupPtr& before, const GroupPtr& after, std::deque<MemberChange>& changes) {
   if (!is_same_group(before, after)) {
     if (before) {
-      changes.push_back(change_of(*before, false, std::string(before->disjoint()), ""));
+      changes.push_back(change_of(*before, false, before->disjoint().bytes(), ""));
       changes.back().former = before->limits;
       changes.back().ceilings = compare_ceilings(before->ceilings, {});
     }
-    if (after) changes.push_back(change_of(*after, true, "", std::string(after->disjoint())));
+    if (after) changes.push_back(change_of(*after, true, "", after->disjoint().bytes()));
     return;
   }
   MemberChange change = change_of(*before, false, "", "");
   change.ceilings = compare_ceilings(before->ceilings, after->ceilings);
   if (before->limits != after->limits || !change.ceilings.empty()) change.former = before->limits;
-  const bool members_differ = before->disjoint() != after->disjoint();
-  if (members_differ) {
-    const std::vector<Prefix> old_cover = before->cover();
-    const std::vector<Prefix> new_cover = after->cover();
-    change.departed = lacking_in(old_cover, new_cover);
-    change.arrived = lacking_in(new_cover, old_cover);
-  }
-  if (members_differ || change.former) changes.push_back(std::move(change));
+  const auto [departed, arrived] = before->disjoint().difference_to(after->disjoint());
+  change.departed = pack_members(departed);
+  change.arrived = pack_members(arrived);
+  if (!departed.empty() || !arrived.empty() || change.former) changes.push_back(std::move(change));
 }
 
 std::uint32_t hash_of(const std::string& name) {

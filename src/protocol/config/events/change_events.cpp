@@ -10,8 +10,8 @@ namespace tidegate {
 namespace {
 
 void write_settings(const Group& group, wire::GroupEvent::Settings& settings) {
-  write_limits(group.limits, settings);
-  settings.set_is_protected(group.is_protected);
+  write_edit(edit_of(group.plan), settings);
+  if (group.passing != PassingStates{}) *settings.mutable_passing() = to_spec(group.passing);
   settings.set_member_count(group.member_count);
   settings.set_ceiling_count(group.ceilings.size());
 }

@@ -29,22 +29,22 @@ std::size_t size_of(const Group& group) {
 
 // The first offset that is at least `distance` past `offset` and cuts no member.
 std::size_t boundary_from(const Group& group, std::size_t offset, std::size_t distance) {
-  const std::string_view members = group.disjoint();
-  if (offset + distance >= members.size()) return offset + distance;
-  std::string_view rest = members.substr(offset);
-  while (members.size() - rest.size() < offset + distance && take_member(rest)) {
+  if (offset + distance >= group.disjoint().size()) return offset + distance;
+  const std::string members = group.disjoint().bytes(offset, distance + PackedList::kPieceBytes);
+  std::string_view rest = members;
+  while (members.size() - rest.size() < distance && take_member(rest)) {
   }
-  return members.size() - rest.size();
+  return offset + members.size() - rest.size();
 }
 
 void append_part(const Group& group, std::span<const Minimum> minimums, std::size_t from, std::size_t to,
                  wire::TableEdit& edit) {
-  const std::string_view members = group.disjoint();
+  const std::size_t member_bytes = group.disjoint().size();
   wire::GroupEdit& part = append_limits(group.id, group.limits, edit);
-  part.set_added_gaps(to_gaps(members.substr(std::min(from, members.size()), to - from)));
+  part.set_added_gaps(to_gaps(group.disjoint().bytes(from, to - from)));
   if (from == 0 && !minimums.empty()) write_minimums(minimums, part);
   const auto ceilings_below = [&](std::size_t offset) {
-    return (offset - std::min(offset, members.size())) / kBytesPerCeiling;
+    return (offset - std::min(offset, member_bytes)) / kBytesPerCeiling;
   };
   for (std::size_t i = ceilings_below(from); i < ceilings_below(to); ++i)
     append_new_ceiling(group, group.ceilings[i], edit);

@@ -67,9 +67,11 @@ std::size_t new_slots(const GroupPtr& before, const Group& after) {
 
 std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before, Rate min_cap,
                                    const Claim& claim, Sizes& sizes, ImportPreview& preview) {
-  auto after =
-      std::make_shared<Group>(Group{.name = row.name, .limits = before ? before->limits : GroupLimits{}});
-  after->is_protected = before && before->is_protected;
+  auto after = std::make_shared<Group>(before ? Group{.name = row.name,
+                                                      .limits = before->limits,
+                                                      .plan = before->plan,
+                                                      .passing = before->passing}
+                                              : Group{.name = row.name});
   if (row.serial != 0) after->limits.serial = row.serial;
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
@@ -80,7 +82,7 @@ std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before,
   if (before && before->is_like(*after)) {
     ++preview.unchanged;
   } else {
-    const Revision revision(before, after, std::move(cover));
+    const Revision revision(before, after);
     (before ? preview.changed : preview.created)
         .push_back({row.name, summarize(as_listed(revision).value_or(revision))});
   }
@@ -129,7 +131,8 @@ std::vector<ImportRow> rows_of(const GroupSlots& groups) {
   std::vector<ImportRow> rows;
   for (const GroupPtr& group : sorted_by_name(groups)) {
     rows.push_back({group->name, group->spec(), group->limits.serial});
-    rows.back().spec.set_is_protected(group->is_protected);
+    rows.back().spec.set_is_protected(group->plan.is_protected);
+    *rows.back().spec.mutable_passing() = to_spec(group->passing);
   }
   return rows;
 }
@@ -235,6 +238,8 @@ void Import::add_chunk(wire::GroupChanges& changes) const {
     change.set_name(rows_[row].name);
     change.set_serial(rows_[row].serial);
     *change.mutable_put() = rows_[row].spec;
+    // A staged group starts with none, and the levels before kPassingStates do not know the field.
+    if (change.put().passing().ByteSizeLong() == 0) change.mutable_put()->clear_passing();
   }
 }
 

@@ -142,21 +142,26 @@ void Catalog::put(GroupId id, GroupPtr group) {
   if (!before) names_.emplace(group->name, id);
   if (!group) names_.erase(before->name);
   member_count_ += members_in(group) - members_in(before);
-  digest_ += digest_of(group) - digest_of(before);
+  const std::uint64_t digest = digest_of(group);
+  digest_ += digest - (before ? outline(id).digest : 0);
+  if (before) boost_ends_.erase({before->passing.boost.until_unix_ms, id});
+  if (group && group->passing.boost) boost_ends_.emplace(group->passing.boost.until_unix_ms, id);
   with_mapped_members_.erase(id);
-  if (group && group->has_mapped_members) with_mapped_members_.insert(id);
+  if (group && group->mapped_count > 0) with_mapped_members_.insert(id);
   minimum_count_ += minimums_in(group).size() - minimums_in(before).size();
   ceiling_count_ += ceilings_in(group) - ceilings_in(before);
   compare_ceilings(before.get(), group.get(), [&](const PlacedCeiling* was, const PlacedCeiling* is) {
     is == nullptr ? set_outline(was->id, std::nullopt) : set_outline(is->id, Outline{group->limits_of(*is)});
   });
-  set_outline(id, group ? std::optional(Outline{group->limits, group->version}) : std::nullopt);
+  set_outline(id, group ? std::optional(Outline{group->limits, group->version, digest}) : std::nullopt);
+  passing_[id] = group && group->passing != PassingStates{};
   slots_.set(id, std::move(group));
 }
 
 void Catalog::set_outline(GroupId id, const std::optional<Outline>& outline) {
   outlines_.set(id, outline.value_or(Outline{}));
   if (id >= free_.size()) free_.resize(extent(), true);
+  passing_.resize(free_.size());
   free_[id] = !outline;
 }
 

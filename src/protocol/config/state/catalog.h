@@ -27,6 +27,7 @@ class Catalog {
   struct Outline {
     GroupLimits limits;
     ConfigVersion version = 0;  // Zero unless the slot is a group's.
+    std::uint64_t digest = 0;   // Likewise.
   };
 
   // All that a catalog keeps by slot.
@@ -74,6 +75,12 @@ class Catalog {
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
 
+  [[nodiscard]] bool has_passing_states(GroupId id) const { return id < passing_.size() && passing_[id]; }
+
+  // Each boost's end and group, soonest first.
+  using BoostEnds = absl::btree_set<std::pair<std::int64_t, GroupId>>;
+  [[nodiscard]] const BoostEnds& boost_ends() const { return boost_ends_; }
+
   [[nodiscard]] RegionSize size_after(std::span<const Revision> revisions) const;
 
   // Whether the revisions can be made together. Each is of a different group, starts from that group as it
@@ -98,8 +105,10 @@ class Catalog {
   [[nodiscard]] std::optional<Refusal> check_against_index(std::span<const Revision> revisions) const;
 
   GroupSlots slots_;
-  PagedArray<Outline> outlines_;  // By GroupId.
-  boost::dynamic_bitset<> free_;  // Likewise. All slots past its end are free.
+  PagedArray<Outline> outlines_;     // By GroupId.
+  boost::dynamic_bitset<> free_;     // Likewise. All slots past its end are free.
+  boost::dynamic_bitset<> passing_;  // Likewise: the groups that have passing states.
+  BoostEnds boost_ends_;
   absl::btree_map<std::string, GroupId, std::less<>> names_;
   absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;

@@ -111,6 +111,9 @@ std::optional<Refusal> prune_ceilings(std::span<const Prefix> cover, Group& grou
 
 void compare_ceilings(const Group* before, const Group* after,
                       absl::FunctionRef<void(const PlacedCeiling* was, const PlacedCeiling* is)> visit) {
+  if (before != nullptr && after != nullptr && before->ceilings == after->ceilings &&
+      before->limits_of({}) == after->limits_of({}))
+    return;
   const auto twin_in = [](const Group* group, const PlacedCeiling& ceiling) {
     const PlacedCeiling* const twin = find_exactly(group, ceiling.member);
     return twin != nullptr && twin->id == ceiling.id ? twin : nullptr;

@@ -9,7 +9,7 @@
 #include "config/events/change_events.h"
 #include "config/feed/table_shape.h"
 #include "config/state/draft.h"
-#include "config/state/members.h"
+#include "config/state/member_edits.h"
 #include "config/state/settings.h"
 #include "config/tables/table_room.h"
 
@@ -48,7 +48,7 @@ std::size_t weigh_list(std::string_view packed, std::size_t extra_each = 0) {
   return weight;
 }
 
-bool is_protected(const GroupPtr& group) { return group && group->is_protected; }
+bool is_protected(const GroupPtr& group) { return group && group->plan.is_protected; }
 
 std::size_t count_minimums(const Catalog& catalog) {
   return catalog.size_after({}).members - catalog.member_count();
@@ -163,7 +163,7 @@ std::size_t ChangePlanner::weigh(const wire::GroupChanges& changes) const {
   for (const wire::GroupChange& change : changes.changes()) {
     if (weight > kLightWeight) break;
     const wire::GroupPatch& patch = change.patch();
-    weight += kSlotWeight + weight_of_group(change.name()) + weigh_list(change.put().members()) +
+    weight += kSlotWeight + weigh_group_in(change) + weigh_list(change.put().members()) +
               weigh_list(patch.add()) + weigh_list(patch.remove(), kHoleWeight) +
               weigh_holders(patch.move()) +
               2 * kSlotWeight * (change.put().ceilings_size() + patch.set_ceilings_size());
@@ -176,17 +176,28 @@ std::size_t ChangePlanner::weigh_holders(std::string_view moved) const {
   if (!live_.settled()) return weight;
   for (auto member = take_member(moved); member && weight <= kLightWeight; member = take_member(moved)) {
     std::ignore = live_.index().first_overlapping(*member, [&](const MemberIndex::Entry& entry) {
-      weight += kSlotWeight + live_.find(entry.group)->weight();
+      weight += kSlotWeight + weigh_member_edit(*live_.find(entry.group), {&*member, 1}, /*cuts=*/true);
       return weight > kLightWeight;
     });
   }
   return weight;
 }
 
-std::size_t ChangePlanner::weight_of_group(std::string_view name) const {
-  const auto in = [&](const Catalog& catalog) {
-    const GroupPtr& group = catalog.find(name);
-    return group ? group->weight() : 0;
+std::size_t ChangePlanner::weigh_group_in(const wire::GroupChange& change) const {
+  const wire::GroupPatch& patch = change.patch();
+  const bool is_local = (change.has_patch() || change.has_passing()) &&
+                        patch.ByteSizeLong() <= kLightWeight &&
+                        patch.set_ceilings_size() + patch.set_minimums_size() == 0;
+  const std::vector<Prefix> touched =
+      cover_of(unpack_members(is_local ? patch.add() + patch.remove() + patch.move() : "")
+                   .value_or(std::vector<Prefix>()));
+  const bool may_change_ceilings = patch.has_loose() || patch.has_shadow() ||
+                                   !patch.remove_ceilings().empty() || change.passing().has_suspended();
+  const auto in = [&](const Catalog& catalog) -> std::size_t {
+    const GroupPtr& group = catalog.find(change.name());
+    if (!group || !is_local) return group ? group->weight() : 0;
+    return weigh_member_edit(*group, touched, !patch.remove().empty()) +
+           (may_change_ceilings ? group->weight() - group->member_weight : 0);
   };
   return std::max(in(live_), stage_ != nullptr ? in(stage_->catalog) : 0);
 }
@@ -231,7 +242,10 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, 
   });
   const std::size_t rows = revisions.size();
   std::erase_if(revisions, [&](const Revision& revision) {
-    return is_import && revision.before && revision.after && revision.before->is_like(*revision.after);
+    const bool is_idle = (is_import || rules_ >= wire::SIXTH_RULES) && revision.before && revision.after &&
+                         revision.before->is_like(*revision.after);
+    if (is_idle) plan_.unchanged_since = std::max(plan_.unchanged_since, revision.before->version);
+    return is_idle;
   });
   if (auto refusal = amend(live_, std::move(revisions))) return refusal;
   plan_.room = room_for(plan_.live.revisions);
@@ -246,7 +260,8 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, 
     for (const Revision& revision : plan_.live.revisions)
       ++(revision.before ? differences.changed : differences.created);
     plan_.counts = counts_of(differences, rows);
-    plan_.notes.push_back(note_of_import("import", differences, /*itemized=*/true));
+    if (rules_ < wire::SIXTH_RULES || !plan_.live.revisions.empty())
+      plan_.notes.push_back(note_of_import("import", differences, /*itemized=*/true));
   }
   if (stage_ != nullptr) plan_.stage_conflict = amend(stage_->catalog, mirror(plan_.live.revisions));
   return std::nullopt;
@@ -281,6 +296,13 @@ void ChangePlanner::number(Group& group) {
 // A table's row brings back a lost group's serial, unless a group of its name has been made meanwhile.
 void ChangePlanner::keep_live_serial(Group& group) const {
   if (const GroupPtr& live = live_.find(group.name)) group.limits.serial = live->limits.serial;
+}
+
+// A table holds only plans, so a staged group has the live one's passing states. A backup has its own.
+void ChangePlanner::follow_passing(const GroupPtr& live, Group& staged) const {
+  if (stage_->source == wire::BACKUP_SOURCE) return;
+  staged.passing = live ? live->passing : PassingStates{};
+  staged.derive_limits();
 }
 
 void ChangePlanner::number_group(Group& group) {
@@ -341,7 +363,8 @@ std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions)
       const bool protects = is_protected(revision.after);
       if (protects != is_protected(revision.before) &&
           (rules_ < wire::FIFTH_RULES ? protects : !stage_->has_own_protection(id)))
-        renumbered->is_protected = protects;
+        renumbered->plan.is_protected = protects;
+      follow_passing(revision.after, *renumbered);
       if (stage_->source == wire::TABLE_SOURCE)
         renumbered->limits.serial = revision.after ? revision.after->limits.serial : next_serial();
       if (stage_->source == wire::BACKUP_SOURCE && !revision.before)
@@ -377,10 +400,11 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
     number(group);
     const GroupPtr& live = live_.find(group.id);
     if (!state_protection.contains(group.name)) {
-      group.is_protected = is_protected(live);
+      group.plan.is_protected = is_protected(live);
     } else if (rules_ >= wire::FIFTH_RULES) {
       plan_.protection_stated.push_back(group.id);
     }
+    follow_passing(live, group);
     group.version = live && live->is_like(group) ? live->version : version_;
     if (live && live->limits.serial != group.limits.serial)
       plan_.departures.push_back({live->name, live->limits.serial});

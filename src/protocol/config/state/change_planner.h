@@ -43,6 +43,7 @@ struct ChangePlan {
   std::optional<Refusal> refusal;
   Numbering numbering;  // It holds even after a refusal.
   Amendment live;
+  ConfigVersion unchanged_since = 0;    // The newest of the groups that it leaves as they are.
   std::optional<wire::TableRoom> room;  // What `live` needs announced.
   Amendment staged;
   std::optional<Refusal> stage_conflict;  // Why a live change ends the stage.
@@ -82,7 +83,7 @@ class ChangePlanner {
   [[nodiscard]] bool brings_minimums(const wire::Command& command) const;
   [[nodiscard]] std::size_t weigh(const wire::GroupChanges& changes) const;
   [[nodiscard]] std::size_t weigh_holders(std::string_view moved) const;
-  [[nodiscard]] std::size_t weight_of_group(std::string_view name) const;
+  [[nodiscard]] std::size_t weigh_group_in(const wire::GroupChange& change) const;
 
   [[nodiscard]] std::optional<Refusal> amend(const Catalog& catalog, std::vector<Revision> revisions);
   [[nodiscard]] std::optional<Refusal> change(const wire::GroupChanges& changes, bool is_import);
@@ -104,6 +105,7 @@ class ChangePlanner {
   void number(Group& group);
   void number_ceilings(Group& group);
   void keep_live_serial(Group& group) const;
+  void follow_passing(const GroupPtr& live, Group& staged) const;
   void number_group(Group& group);
   [[nodiscard]] std::size_t slots_in_use() const;
   [[nodiscard]] bool take_slot(GroupId slot);  // If it is free.

@@ -54,6 +54,7 @@ std::optional<Refusal> Customers::change(ChangePlan plan, Effects& effects) {
   }
   append_pieces(std::move(plan.live.edit), effects.edits);
   effects.live_weight = plan.live.weight;
+  effects.unchanged_since = plan.unchanged_since;
   live_.revise(std::move(plan.live.revisions));
   take_records(plan, effects);
   if (plan.stage_conflict) {

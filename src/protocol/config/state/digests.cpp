@@ -1,5 +1,6 @@
 #include "config/state/digests.h"
 
+#define XXH_STATIC_LINKING_ONLY  // For a state on the stack.
 #include <xxhash.h>
 
 #include <algorithm>
@@ -18,6 +19,14 @@ class Digest {
   void add(std::initializer_list<std::uint64_t> words) {
     value_ = XXH3_64bits_withSeed(words.begin(), words.size() * sizeof(std::uint64_t), value_);
   }
+  void add(const PackedList& list) {  // The same as of its bytes in one piece.
+    if (list.piece_count() == 1) return add(list.piece(0));
+    XXH3_state_t state{};
+    XXH3_64bits_reset_withSeed(&state, value_);
+    for (std::size_t i = 0; i < list.piece_count(); ++i)
+      XXH3_64bits_update(&state, list.piece(i).data(), list.piece(i).size());
+    value_ = XXH3_64bits_digest(&state);
+  }
   void add(const Prefix& member, const std::array<Rate, 2>& rates) {
     add(pack_members({&member, 1}));
     add({rates[0].bits_per_second, rates[1].bits_per_second});
@@ -32,11 +41,13 @@ class Digest {
 
 std::uint64_t digest_of(const GroupPtr& group) {
   if (!group) return 0;
-  const GroupLimits& limits = group->limits;
+  const GroupPlan& plan = group->plan;
   Digest digest;
   digest.add(group->name);
-  digest.add({group->id, limits.serial, limits.caps[0].bits_per_second, limits.caps[1].bits_per_second,
-              static_cast<std::uint64_t>(limits.mode), limits.shadow, group->is_protected});
+  digest.add({group->id, group->limits.serial, plan.ingress_cap.bits_per_second,
+              plan.egress_cap.bits_per_second, static_cast<std::uint64_t>(plan.mode), plan.shadow,
+              plan.is_protected});
+  if (group->passing != PassingStates{}) digest.add(to_spec(group->passing).SerializeAsString());
   digest.add(group->packed_members);
   for (const PlacedCeiling& ceiling : group->ceilings) {
     digest.add(ceiling.member, ceiling.caps);

@@ -6,8 +6,9 @@
 #include <algorithm>
 
 #include "config/state/ceilings.h"
-#include "config/state/members.h"
+#include "config/state/member_edits.h"
 #include "config/state/minimums.h"
+#include "config/state/passing.h"
 #include "config/state/settings.h"
 
 namespace tidegate {
@@ -20,11 +21,6 @@ Refusal too_large(std::size_t limit, const char* what) {
   return {
       .code = absl::StatusCode::kResourceExhausted,
       .message = fmt::format("one change may touch at most {} {}; split it, or use an import", limit, what)};
-}
-
-bool covers(std::span<const Prefix> cover, const Prefix& member) {
-  const auto found = overlapping(cover, member);
-  return !found.empty() && found.front().contains(member);
 }
 
 }  // namespace
@@ -55,8 +51,7 @@ std::vector<Revision> Draft::revisions(const std::function<void(Group&)>& finish
     const GroupPtr& before = catalog_.find(name);
     if (sketch.group) {
       finish(*sketch.group);
-      revisions.emplace_back(before, std::make_shared<const Group>(*std::move(sketch.group)),
-                             std::move(sketch.cover));
+      revisions.emplace_back(before, std::make_shared<const Group>(*std::move(sketch.group)));
     } else if (before) {
       revisions.emplace_back(before, nullptr);
     }
@@ -74,10 +69,16 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   if (auto refusal = check_version(change)) return refusal;
   if (auto refusal = check_may_block(change, rules_)) return refusal;
   Sketch& sketch = sketch_of(change.name());
+  if (!sketch.group && change.passing().has_reached_unix_ms()) return std::nullopt;
   if (!sketch.group && !change.has_put()) {
     return Refusal{.code = absl::StatusCode::kNotFound, .message = "there is no such group"};
   }
   if (change.has_patch()) return patch(change.patch(), sketch);
+  if (change.has_passing()) {
+    auto refusal = change_passing(change.passing(), min_cap_, *sketch.group);
+    sketch.group->derive_limits();
+    return refusal;
+  }
   const std::size_t members_before = sketch.group ? sketch.group->member_count : 0;
   if (change.erase()) {
     if (auto refusal = check_deletion(*sketch.group)) return refusal;
@@ -87,7 +88,9 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   if (!change.has_put()) return Refusal{.message = "the change says nothing to do"};
   if (!sketch.group) sketch.group = Group{.name = change.name()};
   if (change.serial() != 0) sketch.group->limits.serial = change.serial();
-  if (auto refusal = fill_group(change.put(), min_cap_, *sketch.group, sketch.cover)) return refusal;
+  std::vector<Prefix> cover;
+  if (auto refusal = fill_group(change.put(), min_cap_, *sketch.group, cover)) return refusal;
+  sketch.is_counted = true;
   return count_work(kRewriteWeight * std::max(members_before, sketch.group->member_count));
 }
 
@@ -105,27 +108,18 @@ std::optional<Refusal> Draft::check_version(const wire::GroupChange& change) con
 }
 
 std::optional<Refusal> Draft::patch(const wire::GroupPatch& patch, Sketch& sketch) {
-  GroupLimits& limits = sketch.group->limits;
-  for (const auto& [direction, given, cap] :
-       {std::tuple(Direction::kIngress, patch.has_ingress_cap(), Rate{patch.ingress_cap()}),
-        std::tuple(Direction::kEgress, patch.has_egress_cap(), Rate{patch.egress_cap()})}) {
-    if (!given) continue;
-    if (auto refusal = check_cap(cap, direction, min_cap_, patch.may_be_unlimited())) return refusal;
-    limits.caps[static_cast<std::size_t>(direction)] = cap;
-  }
-  if (patch.has_loose()) limits.mode = mode_of(patch);
-  if (patch.has_is_protected()) sketch.group->is_protected = patch.is_protected();
-  if (patch.has_shadow()) limits.shadow = patch.shadow();
-
-  if (auto refusal = remove_ceilings(patch.remove_ceilings(), *sketch.group)) return refusal;
-  if (auto refusal = remove_minimums(patch.remove_minimums(), *sketch.group)) return refusal;
+  Group& group = *sketch.group;
+  if (auto refusal = edit_plan(edit_in(patch), min_cap_, patch.may_be_unlimited(), group)) return refusal;
+  if (auto refusal = remove_ceilings(patch.remove_ceilings(), group)) return refusal;
+  if (auto refusal = remove_minimums(patch.remove_minimums(), group)) return refusal;
   if (auto refusal = patch_members(patch, sketch)) return refusal;
-  if (patch.set_ceilings_size() + patch.set_minimums_size() > 0 && sketch.cover.empty())
-    sketch.cover = sketch.group->cover();
-  if (auto refusal = set_ceilings(patch.set_ceilings(), min_cap_, sketch.cover, *sketch.group))
-    return refusal;
-  if (auto refusal = set_minimums(patch.set_minimums(), sketch.cover, *sketch.group)) return refusal;
-  return check_settings(*sketch.group);
+  if (patch.set_ceilings_size() + patch.set_minimums_size() > 0) {
+    const std::vector<Prefix> cover = group.cover();
+    sketch.is_counted = true;
+    if (auto refusal = set_ceilings(patch.set_ceilings(), min_cap_, cover, group)) return refusal;
+    if (auto refusal = set_minimums(patch.set_minimums(), cover, group)) return refusal;
+  }
+  return check_settings(group);
 }
 
 std::optional<Refusal> Draft::patch_members(const wire::GroupPatch& patch, Sketch& sketch) {
@@ -137,38 +131,24 @@ std::optional<Refusal> Draft::patch_members(const wire::GroupPatch& patch, Sketc
   if (removed->empty() && added->empty()) return std::nullopt;
 
   if (auto refusal = count_work(sketch.group->member_count + kRewriteWeight * added->size())) return refusal;
-  if (sketch.cover.empty()) sketch.cover = sketch.group->cover();
+  sketch.is_counted = true;
   const bool removes = !removed->empty();
-  if (auto refusal = remove(*std::move(removed), sketch)) return refusal;
+  if (auto refusal = remove(*removed, sketch)) return refusal;
   if (auto refusal = take_from_others(*moved, sketch)) return refusal;
-  if (auto refusal = add(*added, sketch)) return refusal;
-  return removes && rules_ >= wire::FIFTH_RULES ? prune(sketch) : std::nullopt;
+  if (auto refusal = add_members(*added, *sketch.group)) return refusal;
+  return removes && rules_ >= wire::FIFTH_RULES ? prune(*sketch.group) : std::nullopt;
 }
 
-std::optional<Refusal> Draft::remove(std::vector<Prefix> members, Sketch& sketch) {
+std::optional<Refusal> Draft::remove(const std::vector<Prefix>& members, Sketch& sketch) {
   if (members.empty()) return std::nullopt;
+  const std::vector<Prefix> holes = cover_of(members);
+  const std::vector<Prefix> near = sketch.group->cover_near(holes);
   for (const Prefix& member : members) {
-    if (overlapping(sketch.cover, member).empty()) {
+    if (overlapping(near, member).empty()) {
       return Refusal{.field = "remove", .message = to_string(member) + " is not a member of this group"};
     }
   }
-  return cut(cover_of(std::move(members)), sketch, /*prunes=*/rules_ < wire::FIFTH_RULES);
-}
-
-std::optional<Refusal> Draft::add(const std::vector<Prefix>& members, Sketch& sketch) {
-  if (members.empty()) return std::nullopt;
-  std::vector<Prefix> all = sketch.group->members();
-  absl::flat_hash_set<std::pair<Address, std::uint8_t>> seen;
-  for (const Prefix& member : members) {
-    if (!covers(sketch.cover, member) && seen.emplace(member.base, member.length).second)
-      all.push_back(member);
-  }
-  if (all.size() > kMaxGroupMembers) return too_many_members(sketch.group->name);
-  const auto added = std::span(all).subspan(sketch.group->member_count);
-  sketch.cover.insert(sketch.cover.end(), added.begin(), added.end());
-  sketch.cover = cover_of(std::move(sketch.cover));
-  sketch.group->set_members(all, sketch.cover);
-  return std::nullopt;
+  return cut(holes, sketch, /*prunes=*/rules_ < wire::FIFTH_RULES);
 }
 
 std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, const Sketch& taker) {
@@ -182,14 +162,14 @@ std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, cons
       if (!former_holders.insert(entry.group).second) continue;
       if (former_holders.size() > kMaxCommandChanges) return too_large(kMaxCommandChanges, "groups");
       Sketch& sketch = sketch_of(catalog_.find(entry.group)->name);
-      if (sketch.group && sketch.cover.empty()) {
+      if (sketch.group && !std::exchange(sketch.is_counted, true)) {
         if (auto refusal = count_work(sketch.group->member_count)) return refusal;
-        sketch.cover = sketch.group->cover();
       }
     }
   }
   for (auto& [name, sketch] : sketches_) {
-    if (&sketch == &taker || !intersect(sketch.cover, holes)) continue;
+    if (&sketch == &taker || !sketch.is_counted || !intersect(sketch.group->cover_near(holes), holes))
+      continue;
     if (auto refusal = cut(holes, sketch, /*prunes=*/true)) return refusal;
   }
   return std::nullopt;
@@ -197,18 +177,11 @@ std::optional<Refusal> Draft::take_from_others(std::vector<Prefix> members, cons
 
 std::optional<Refusal> Draft::cut(std::span<const Prefix> holes, Sketch& sketch, bool prunes) {
   const MappedPiece mapped = rules_ == wire::FIRST_RULES ? MappedPiece::kKept : MappedPiece::kDropped;
-  const auto rest = cut_out(sketch.group->members(), holes, kMaxGroupMembers, mapped);
-  if (!rest) return too_many_members(sketch.group->name);
-  const std::size_t pieces_gained = rest->size() - std::min(rest->size(), sketch.group->member_count);
-  sketch.cover = cut_out(sketch.cover, holes, kMaxGroupMembers, mapped).value();
-  sketch.group->set_members(*rest, sketch.cover);
-  if (auto refusal = prunes ? prune(sketch) : std::nullopt) return refusal;
-  return count_work(pieces_gained);
-}
-
-std::optional<Refusal> Draft::prune(Sketch& sketch) {
-  prune_minimums(sketch.cover, sketch.group->minimums);
-  return prune_ceilings(sketch.cover, *sketch.group);
+  Group& group = *sketch.group;
+  const std::size_t members_before = group.member_count;
+  if (auto refusal = cut_members(holes, mapped, group)) return refusal;
+  if (auto refusal = prunes ? prune(group) : std::nullopt) return refusal;
+  return count_work(group.member_count - std::min(group.member_count, members_before));
 }
 
 std::optional<Refusal> Draft::count_work(std::size_t members) {

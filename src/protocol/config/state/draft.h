@@ -26,7 +26,7 @@ class Draft {
  private:
   struct Sketch {
     std::optional<Group> group;  // Empty while it does not exist.
-    std::vector<Prefix> cover;   // Empty unless the members have been edited.
+    bool is_counted = false;     // Its members have been put or edited, and count as work.
   };
 
   Sketch& sketch_of(const std::string& name);
@@ -34,12 +34,9 @@ class Draft {
   std::optional<Refusal> check_version(const wire::GroupChange& change) const;
   std::optional<Refusal> patch(const wire::GroupPatch& patch, Sketch& sketch);
   std::optional<Refusal> patch_members(const wire::GroupPatch& patch, Sketch& sketch);
-  std::optional<Refusal> remove(std::vector<Prefix> members, Sketch& sketch);
-  static std::optional<Refusal> add(const std::vector<Prefix>& members, Sketch& sketch);
+  std::optional<Refusal> remove(const std::vector<Prefix>& members, Sketch& sketch);
   std::optional<Refusal> take_from_others(std::vector<Prefix> members, const Sketch& taker);
   std::optional<Refusal> cut(std::span<const Prefix> holes, Sketch& sketch, bool prunes);
-  [[nodiscard]] static std::optional<Refusal> prune(
-      Sketch& sketch);  // The ceilings and minimums of what left.
   std::optional<Refusal> count_work(std::size_t members);
 
   const Catalog& catalog_;

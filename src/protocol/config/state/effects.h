@@ -25,13 +25,14 @@ struct Effects {
   std::int64_t unix_ms = 0;
   wire::Rules rules = wire::FIRST_RULES;
 
-  wire::CommandResult result;    // For the caller.
-  wire::Delta delta;             // For servers,
-  DeltaPieces edits;             // with its edits of the tables, which were serialized beforehand.
-  std::size_t live_weight = 0;   // Of the edit of the live one.
-  ConfigUpdate& update;          // For this replica's slices and leases.
-  std::vector<Note> notes;       // For the record of changes.
-  bool is_early_commit = false;  // See ImportDoubts.
+  wire::CommandResult result;         // For the caller.
+  wire::Delta delta;                  // For servers,
+  DeltaPieces edits;                  // with its edits of the tables, which were serialized beforehand.
+  std::size_t live_weight = 0;        // Of the edit of the live one.
+  ConfigUpdate& update;               // For this replica's slices and leases.
+  std::vector<Note> notes;            // For the record of changes.
+  ConfigVersion unchanged_since = 0;  // As in a ChangePlan.
+  bool is_early_commit = false;       // See ImportDoubts.
 };
 
 }  // namespace tidegate

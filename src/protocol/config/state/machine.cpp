@@ -193,6 +193,11 @@ wire::CommandResult replay(const PlannedCommand& planned, const wire::HistoryEnt
   return replayed(first.result());
 }
 
+// Of a command that has succeeded. Every change but a step of an import is noted.
+bool changed_nothing(const wire::Command& command, const Effects& effects) {
+  return command.rules() >= wire::SIXTH_RULES && !command.has_stage() && effects.notes.empty();
+}
+
 void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
   const wire::Command& command = planned.command;
   if (const auto first = uses_key(command) ? state.history.find(command.idempotency_key()) : std::nullopt) {
@@ -211,8 +216,11 @@ void run(PlannedCommand& planned, ConfigState& state, Effects& effects) {
     effects.result = to_result(*refusal);
   } else if (command.has_verdict()) {
     effects.result = command.verdict();
+    if (effects.result.code() == 0 && changed_nothing(command, effects)) effects.result.set_unchanged(true);
   } else {
-    effects.result.set_version(effects.version);
+    effects.result.set_unchanged(changed_nothing(command, effects));
+    const ConfigVersion standing = effects.unchanged_since != 0 ? effects.unchanged_since : state.version;
+    effects.result.set_version(effects.result.unchanged() ? standing : effects.version);
     effects.result.set_answer(command.answer());
   }
   if (state.fleet.version == 0) return;
@@ -254,6 +262,8 @@ wire::CommandResult ConfigMachine::enact(PlannedCommand& planned) {
       .version = version() + 1, .unix_ms = command.unix_ms(), .rules = command.rules(), .update = update_};
   run(planned, *state_, effects);
   if (region_version() == 0) return effects.result;
+  if ((effects.result.unchanged() || effects.result.replayed()) && changed_nothing(command, effects))
+    return effects.result;
   if (region().level < kSecondLevel) import_doubts_.note(command, effects);
   state_->customers.expire_stage(effects);
   state_->uploads.expire(effects.unix_ms, region());
@@ -421,6 +431,20 @@ GroupPtr ConfigMachine::find(const Address& address) const {
 
 std::vector<GroupPtr> ConfigMachine::list(std::string_view after, std::size_t limit) const {
   return state_->customers.live().list(after, limit);
+}
+
+std::optional<std::int64_t> ConfigMachine::next_boost_end() const {
+  const Catalog::BoostEnds& ends = state_->customers.live().boost_ends();
+  return ends.empty() ? std::nullopt : std::optional(ends.begin()->first);
+}
+
+std::vector<GroupPtr> ConfigMachine::boosts_ending_by(std::int64_t unix_ms, std::size_t limit) const {
+  std::vector<GroupPtr> groups;
+  for (const auto& [until, id] : state_->customers.live().boost_ends()) {
+    if (until > unix_ms || groups.size() == limit) break;
+    groups.push_back(find(id));
+  }
+  return groups;
 }
 
 bool ConfigMachine::needs_upgrade() const {

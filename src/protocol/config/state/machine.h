@@ -90,6 +90,9 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] std::size_t group_count() const;
   [[nodiscard]] std::size_t member_count() const;
 
+  [[nodiscard]] std::optional<std::int64_t> next_boost_end() const;
+  [[nodiscard]] std::vector<GroupPtr> boosts_ending_by(std::int64_t unix_ms, std::size_t limit) const;
+
   // While an earlier release's groups need rewriting, submit upgrade_command(). See mapped_members.h.
   [[nodiscard]] bool needs_upgrade() const;
   [[nodiscard]] wire::Command upgrade_command() const;

@@ -99,7 +99,7 @@ std::optional<Refusal> check_minimums(const Group& group) {
     Rate sum;
     for (const Minimum& minimum : group.minimums)
       sum.bits_per_second += minimum.rates[static_cast<std::size_t>(direction)].bits_per_second;
-    const Rate cap = group.limits.cap(direction);
+    const Rate cap = group.plan.caps()[static_cast<std::size_t>(direction)];
     if (sum <= cap || cap == kBlocked) continue;
     return Refusal{.field = "minimums",
                    .message = fmt::format("they add up to {}, which is more than the {} of {}",

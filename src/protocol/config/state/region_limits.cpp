@@ -19,6 +19,8 @@ bool is_staying(const RosterEntry& server) { return server.state != ServerState:
 std::optional<Refusal> check_caps_fit(const Catalog& groups, Rate min_cap) {
   for (GroupId slot = 1; slot < groups.extent(); ++slot) {
     GroupLimits limits = groups.outline(slot).limits;
+    if (const GroupPtr& group = groups.find(slot); group && groups.has_passing_states(slot))
+      limits.caps = group->plan.caps();
     std::ranges::replace(limits.caps, kBlocked, kUnlimited);
     const Rate lowest = std::ranges::min(limits.caps);
     if (!groups.is_taken(slot) || lowest >= min_cap) continue;

@@ -4,19 +4,26 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <iterator>
 
 #include "base/units.h"
 #include "config/feed/gap_code.h"
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
 #include "config/state/minimums.h"
+#include "config/state/passing.h"
 
 namespace tidegate {
 namespace {
 
-std::vector<Prefix> cover_of_group(const GroupPtr& group) {
-  return group ? group->cover() : std::vector<Prefix>();
+const Group& or_empty(const GroupPtr& group) {
+  static const Group empty;
+  return group ? *group : empty;
+}
+
+void take_difference(const PackedList& before, const PackedList& after, Revision& revision) {
+  auto [removed, added] = before.difference_to(after);
+  revision.removed = std::move(removed);
+  revision.added = std::move(added);
 }
 
 GroupLimits limits_in(const GroupPtr& group) { return group ? group->limits : GroupLimits{}; }
@@ -31,14 +38,13 @@ std::string name_a_few(const std::vector<Prefix>& members) {
 }
 
 std::string describe(const Group& group) {
-  return fmt::format(
-      "{}{}{}, ingress_cap {}, egress_cap {}, {} member{}{}", to_string(group.limits.mode),
-      group.limits.shadow ? ", shadow" : "", group.is_protected ? ", protected" : "",
-      to_string(group.limits.cap(Direction::kIngress)), to_string(group.limits.cap(Direction::kEgress)),
-      group.member_count, group.member_count == 1 ? "" : "s",
-      group.ceilings.empty()
-          ? ""
-          : fmt::format(", {} ceiling{}", group.ceilings.size(), group.ceilings.size() == 1 ? "" : "s"));
+  return fmt::format("{}{}{}, ingress_cap {}, egress_cap {}, {} member{}{}", to_string(group.plan.mode),
+                     group.plan.shadow ? ", shadow" : "", group.plan.is_protected ? ", protected" : "",
+                     to_string(group.plan.ingress_cap), to_string(group.plan.egress_cap), group.member_count,
+                     group.member_count == 1 ? "" : "s",
+                     group.ceilings.empty() ? ""
+                                            : fmt::format(", {} ceiling{}", group.ceilings.size(),
+                                                          group.ceilings.size() == 1 ? "" : "s"));
 }
 
 void describe_ceilings(const Group& before, const Group& after, std::vector<std::string>& parts) {
@@ -79,39 +85,23 @@ void append_ceilings(const Group* before, const Group* after, wire::TableEdit& e
 
 }  // namespace
 
-Revision::Revision(GroupPtr before_change, GroupPtr after_change, std::vector<Prefix> cover)
+Revision::Revision(GroupPtr before_change, GroupPtr after_change)
     : before(std::move(before_change)), after(std::move(after_change)) {
-  if (before && after && before->disjoint() == after->disjoint()) return;
-  if (cover.empty()) cover = cover_of_group(after);
-  const std::vector<Prefix> old_cover = cover_of_group(before);
-  std::ranges::set_difference(old_cover, cover, std::back_inserter(removed));
-  std::ranges::set_difference(cover, old_cover, std::back_inserter(added));
+  take_difference(or_empty(before).disjoint(), or_empty(after).disjoint(), *this);
 }
 
 std::optional<Revision> as_listed(const Revision& revision) {
-  const auto nests = [](const GroupPtr& group) {
-    return group && !group->packed_cover.empty() &&
-           group->packed_cover.size() != group->packed_members.size();
-  };
-  if (!nests(revision.before) && !nests(revision.after)) return std::nullopt;
-  const auto sorted_members = [](const GroupPtr& group) {
-    std::vector<Prefix> members = group ? group->members() : std::vector<Prefix>();
-    std::ranges::sort(members);
-    members.erase(std::ranges::unique(members).begin(), members.end());
-    return members;
-  };
-  const std::vector<Prefix> before = sorted_members(revision.before);
-  const std::vector<Prefix> after = sorted_members(revision.after);
+  const Group& before = or_empty(revision.before);
+  const Group& after = or_empty(revision.after);
+  if (!before.has_nested_members() && !after.has_nested_members()) return std::nullopt;
   Revision listed = revision;
-  listed.removed.clear();
-  listed.added.clear();
-  std::ranges::set_difference(before, after, std::back_inserter(listed.removed));
-  std::ranges::set_difference(after, before, std::back_inserter(listed.added));
+  take_difference(before.packed_members, after.packed_members, listed);
   return listed;
 }
 
 std::vector<Prefix> ceilings_lacking(const Group& from, const Group& in, bool with_caps) {
   std::vector<Prefix> members;
+  if (from.ceilings == in.ceilings) return members;
   for (const Ceiling& ceiling : from.ceilings) {
     const Ceiling* const twin = in.ceiling_over(ceiling.member);
     if (twin == nullptr || twin->member != ceiling.member || (with_caps && twin->caps != ceiling.caps))
@@ -121,22 +111,28 @@ std::vector<Prefix> ceilings_lacking(const Group& from, const Group& in, bool wi
 }
 
 std::string summarize(const Revision& revision) {
-  if (!revision.before) return "created: " + describe(*revision.after);
   if (!revision.after) return "deleted: " + describe(*revision.before);
-  const GroupLimits& was = revision.before->limits;
-  const GroupLimits& is = revision.after->limits;
   std::vector<std::string> parts;
-  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
-    if (was.cap(direction) == is.cap(direction)) continue;
-    parts.push_back(fmt::format("{} {} -> {}", cap_field(direction), to_string(was.cap(direction)),
-                                to_string(is.cap(direction))));
+  if (!revision.before) {
+    parts.push_back("created: " + describe(*revision.after));
+    describe_passing({}, revision.after->passing, parts);
+    return absl::StrJoin(parts, "; ");
   }
+  const GroupPlan& was = revision.before->plan;
+  const GroupPlan& is = revision.after->plan;
+  const auto describe_cap = [&parts](const char* field, Rate from, Rate to) {
+    if (from != to) parts.push_back(fmt::format("{} {} -> {}", field, to_string(from), to_string(to)));
+  };
+  describe_cap("ingress_cap", was.ingress_cap, is.ingress_cap);
+  describe_cap("egress_cap", was.egress_cap, is.egress_cap);
   if (was.mode != is.mode)
     parts.push_back(fmt::format("mode {} -> {}", to_string(was.mode), to_string(is.mode)));
-  if (was.serial != is.serial) parts.push_back(fmt::format("serial {} -> {}", was.serial, is.serial));
+  if (const auto from = revision.before->limits.serial, to = revision.after->limits.serial; from != to)
+    parts.push_back(fmt::format("serial {} -> {}", from, to));
   if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
-  if (revision.before->is_protected != revision.after->is_protected)
-    parts.emplace_back(revision.after->is_protected ? "protection on" : "protection off");
+  if (was.is_protected != is.is_protected)
+    parts.emplace_back(is.is_protected ? "protection on" : "protection off");
+  describe_passing(revision.before->passing, revision.after->passing, parts);
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
   describe_ceilings(*revision.before, *revision.after, parts);

@@ -12,8 +12,7 @@ namespace tidegate {
 
 // One group, before and after a change.
 struct Revision {
-  // `cover` is that of `after`, if the caller has it at hand.
-  Revision(GroupPtr before, GroupPtr after, std::vector<Prefix> cover = {});
+  Revision(GroupPtr before, GroupPtr after);
 
   GroupPtr before;  // Null for a new group.
   GroupPtr after;   // Null for a deleted one.

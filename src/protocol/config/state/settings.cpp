@@ -10,20 +10,21 @@ std::optional<Refusal> check_settings(const Group& group) {
   const auto refuse = [&](const char* field, const char* cause) {
     return Refusal{.field = field, .message = cause, .group = group.name};
   };
-  const auto blocks = [](const auto& limits) { return std::ranges::count(limits.caps, kBlocked) > 0; };
-  if (group.limits.shadow && (blocks(group.limits) || std::ranges::any_of(group.ceilings, blocks)))
+  const GroupPlan& plan = group.plan;
+  const auto blocks = [](const std::array<Rate, 2>& caps) { return std::ranges::count(caps, kBlocked) > 0; };
+  if (plan.shadow && (blocks(plan.caps()) || std::ranges::any_of(group.ceilings, blocks, &Ceiling::caps)))
     return refuse("shadow", "a group in shadow mode forwards everything, so nothing of it can be blocked");
-  if (group.limits.mode != Mode::kExempt) return check_minimums(group);
-  if (std::ranges::min(group.limits.caps) != kUnlimited)
+  if (plan.mode != Mode::kExempt) return check_minimums(group);
+  if (std::ranges::min(plan.caps()) != kUnlimited)
     return refuse("mode", "both caps of an exempt group must be unlimited");
-  if (group.limits.shadow) return refuse("shadow", "an exempt group has no cap to try out");
+  if (plan.shadow) return refuse("shadow", "an exempt group has no cap to try out");
   if (!group.ceilings.empty()) return refuse("ceilings", "an exempt group can have none");
   if (!group.minimums.empty()) return refuse("minimums", "an exempt group can have none");
   return std::nullopt;
 }
 
 std::optional<Refusal> check_deletion(const Group& group) {
-  if (!group.is_protected) return std::nullopt;
+  if (!group.plan.is_protected) return std::nullopt;
   return Refusal{
       .code = absl::StatusCode::kAborted,
       .message = "it is protected from deletion; first set --no-protected (in the API, protected: false)",
