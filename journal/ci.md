@@ -51,7 +51,7 @@ The changes were made together, so their gains were not measured apart.
 | --- | --- |
 | `956e4d0b`, beside other work, 32 minutes | Two findings of lint, two stale safety rules, and one test of ports that had been mended meanwhile. Storms seed 3910 showed that [a fix stopped traffic](bugs/second-disk-outruns-sponsor.md) |
 | `afc0492f` | One test of 96 failed, for [a wrong bill](bugs/opening-port-bills-the-barriers-drops.md) |
-| `b76859cd`, beside the last run's simulations | `test_both_ends_pay_for_what_nat_*` billed the source for two packets more than arrived. The destination's cap, which had room, may have dropped them behind the port, where they are billed by design. That is a guess: three runs with stalled nodes and four on crowded cores were exact. The test is unchanged. A second test showed [a loss that came with ports](bugs/two-small-caps-lose-behind-a-queue.md) |
+| `b76859cd`, beside the last run's simulations | `test_both_ends_pay_for_what_nat_*` billed the source for two packets more than arrived. The source [was billed before the second cap](bugs/source-is-billed-before-the-second-cap.md) had decided. A second test showed [a loss that came with ports](bugs/two-small-caps-lose-behind-a-queue.md) |
 
 **What failed.** The new module had the name of one of the second checker's, which then could not start. A tester found that an hour later.
 

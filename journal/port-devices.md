@@ -40,7 +40,7 @@ Only a bridged TAP is then closed. Any other device may be the link to another r
 
 A start also makes the time since the last stop a gap, if it finds a flaw, another program in front, guests on the macvlans or ipvlans of a members' port, or a port without programs that the barrier could not hold.
 
-A forgotten uplink is found by a default route in any table, or by routes that add up to a public /8, as a BGP router's do. One with fewer looks like a members' link, and is a known issue. Packets cannot tell it either, as members also talk with a provider's own hosts.
+A forgotten uplink is found by a default route in any table, or by routes that add up to a public /8, as a BGP router's do. One with fewer looks like a members' link, and [shows by its packets](bugs/forgotten-uplink-passes-a-block.md).
 
 A tester (a model) found the first rules too narrow and too wide. A container on a bridge of its own, as Proxmox's firewall makes, passed a block. A bridge was refused for a default route in a side table, though it had one port. And one guest's router advertisement gave the host a default route, which closed that guest's whole bridge, so those routes no longer count.
 

@@ -1,4 +1,4 @@
-# Open: the first macvlan on a port marks right bills with a gap
+# The first macvlan on a port marked right bills with a gap
 
 **Found by** an independent tester of [ports](../ports.md) (a model).
 
@@ -7,8 +7,9 @@ and no member. Another member's bill was exact, but had a gap of a second. That 
 and `uplinks`, with and without XDP, and again whenever the macvlan had been deleted and made anew. A second macvlan, one
 that stayed down, and one on another device gave no gap. Nor did release 0.5.0.
 
-**Cause.** Not traced.
+**Cause.** Any further link address on a port counted as a guest's, whose frames may have passed for nothing until the daemon
+saw it. But what is for the router's own macvlan keeps its stamp, and pays as it leaves.
 
-**Meanwhile,** keep one macvlan up on that port.
+**Fix.** Only a macvtap, or an address that none of the router's devices has, counts.
 
-**Test.** None yet.
+**Test.** `test_the_routers_own_first_macvlan_on_a_port_leaves_no_gap`.

@@ -1,4 +1,4 @@
-# Open: a packet that crosses two routers pays twice or not at all, if one has `uplinks`
+# A packet that crossed two routers paid twice or not at all, if one had `uplinks`
 
 **Found by** an independent tester of [ports](../ports.md) (a model).
 
@@ -21,7 +21,11 @@ stand in for each other's uplink.
 **Cause.** Each server takes its own ports for the whole boundary between members and the outside. `attach` draws that at
 the members and `uplinks` at the outside, so a path from one kind to the other crosses both or neither.
 
-**Meanwhile,** give `attach` to all routers that pass packets to each other. That layout was exact with a failed uplink
-too. Changing such routers to `uplinks` one at a time goes through the second or third layout.
+**Fix.** In a region that has `attach` anywhere, a server with `uplinks` is refused if a route leads to another router past
+them. That covers the second and third layout, and one that appears later is a gap. Without such a route, downloads that come
+by the link show as those of [a forgotten uplink](forgotten-uplink-passes-a-block.md) do. Refusing every region with both
+lists would also have refused hypervisors beside hosts of containers, whose bills are right.
 
-**Test.** None yet.
+**Still open.** Two routers with `uplinks` cannot stand in for each other's uplink. Give both `attach`.
+
+**Tests.** `test_uplinks_are_refused_on_a_router_beside_one_with_attach` and `PortTable.RefusesUplinksOnARouterThat*`.

@@ -13,6 +13,8 @@
 
 **Test.** `test_a_guest_that_sends_while_its_port_opens_*` holds the daemon back, so that the guest always comes first. It fails without the fix.
 
-## Open
+## Renamed devices, and a barrier that fails
 
-A second model read the fix, and found the tests as strict as before. It also found that a device which already had programs, such as one that is renamed to match a pattern, gets no stand-in. And the real program is put on even if the barrier has failed to open.
+A second model read the fix, and found the tests as strict as before. It also found that a device which already had programs, such as one that is renamed to match a pattern, got no stand-in. And the real program was put on even if the barrier had failed to open.
+
+Being a new port is now a duty of its own, which any device has first, and which only a barrier that has opened ends. The test is `test_nor_is_one_whose_device_is_renamed_to_match_while_nft_fails`.

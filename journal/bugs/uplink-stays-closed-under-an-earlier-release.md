@@ -1,4 +1,4 @@
-# Open: a router that goes straight back from `uplinks` to 0.5.0 forwards nothing
+# A router that went straight back from `uplinks` to 0.5.0 forwarded nothing
 
 **Found by** an independent tester of [ports](../ports.md) (a model).
 
@@ -6,9 +6,9 @@
 seconds nothing passed either way, though the server was ready, `status --check` passed and the log had no warning.
 Another reload did not help, of 0.5.0 or of this release with `attach`.
 
-**Cause.** Not traced. Probably the programs stay on the uplink, and it stays closed like a device that was taken off `attach`.
+**Cause.** A daemon takes any device with the program `tidegate_in` for one that has members behind it, and keeps it closed
+if it is not listed. The uplink had that program.
 
-**Meanwhile,** reload this release with the old file first, as the changelog says. That lost no traffic afterwards. If it has
-happened, stop the server, run `tidegate detach`, and start it.
+**Fix.** At an uplink, the same code has the name that says that no members are there.
 
-**Test.** None yet.
+**Test.** `Releases.test_it_takes_over_straight_from_uplinks`, which needs the program of 0.5.0.

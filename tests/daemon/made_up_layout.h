@@ -46,6 +46,8 @@ inline Layout made_up_layout(const std::vector<std::string>& lines) {
   layout.addressed = sets["addressed"];
   layout.default_ways = layout.main_ways = sets["default"];
   layout.default_ways.merge(sets["other-table"]);
+  layout.gateway_ways = sets["gateway"];
+  layout.is_beside_attach = sets.contains("beside-attach");
   layout.with_guests = sets["guests"];
   layout.in_flowtables = sets["flowtable"];
   layout.timed = sets["timed"];

@@ -133,6 +133,25 @@ TEST(PortTable, RefusesAndClosesAForgottenUplink) {
   EXPECT_EQ(flaws_of({"lan0 card attach", "wan0 card default", "wan1 card default"}), "");
 }
 
+TEST(PortTable, RefusesAFurtherCardInAnUplinksBridge) {
+  EXPECT_THAT(flaws_of({"eno1 card in br0 uplink", "eno2 card in br0", "br0 bridge"}),
+              HasSubstr("eno2 is a further card in br0"));
+  EXPECT_THAT(flaws_of({"eno1 card uplink", "a vlan on eno1 in br0", "eno2 card", "b vlan on eno2 in br0",
+                        "br0 bridge"}),
+              HasSubstr("b is a further card in br0"));
+  EXPECT_EQ(
+      flaws_of({"eno1 card in br0 uplink", "eno2 card in br0 uplink", "box veth far in br0", "br0 bridge"}),
+      "");
+  EXPECT_EQ(flaws_of({"a card in bond0", "b card in bond0", "bond0 bond in br0 uplink", "br0 bridge"}), "");
+}
+
+TEST(PortTable, RefusesUplinksOnARouterThatMayTradeWithOneThatHasAttach) {
+  EXPECT_THAT(flaws_of({"wan0 card uplink default gateway beside-attach", "link0 card gateway"}),
+              HasSubstr("another router by link0"));
+  EXPECT_EQ(flaws_of({"wan0 card uplink default gateway beside-attach", "lan0 card addressed"}), "");
+  EXPECT_EQ(flaws_of({"wan0 card uplink default gateway", "link0 card gateway"}), "");
+}
+
 TEST(PortTable, AForgottenUplinkNeverClosesTheCardOfANamedOne) {
   EXPECT_THAT(flaws_of({"eth0 card", "a vlan on eth0 uplink", "b vlan on eth0 default"}), EndsWith("[b]"));
   EXPECT_THAT(flaws_of({"eth0 card default", "a vlan on eth0 uplink"}), EndsWith("[]"));

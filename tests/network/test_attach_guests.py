@@ -270,7 +270,8 @@ class Guests(RouterTest):
         self.expect_bill("egress", self.expect_capped(Flow("100.64.9.2", 2 * CAP)))
         self.expect_capped(Flow("100.64.9.2", 2 * CAP, inwards=True), cap=CAP * LENGTH / (LENGTH + 50))
 
-    def test_both_ends_pay_for_what_nat_turns_back_into_an_attached_bridge(self):
+    def lay_nat_back_into_an_attached_bridge(self):
+        """Returns two flows that take it."""
         self.lay_with_guest()
         bridge_over("lan0", GATEWAYS[0])
         lay_link("lan1", "guest", ("100.64.1.1",), (SECOND,))
@@ -281,10 +282,22 @@ class Guests(RouterTest):
         masquerade()
         self.router.write_region(["br0"])
         self.start()
-        self.router.tidegate(f"group set shop --cap 30Mbps --members {SECOND} --wait")
-        flow, later = (flow_between(("customer", MEMBERS[0]), ("guest", SECOND)) for _ in range(2))
-        for one in flow, later:
+        flows = [flow_between(("customer", MEMBERS[0]), ("guest", SECOND)) for _ in range(2)]
+        for one in flows:
             one.target = ("198.51.100.1", one.target[1])
+        return flows
+
+    def test_a_source_that_pays_as_it_leaves_is_not_billed_for_what_the_destination_drops(self):
+        flow, _ = self.lay_nat_back_into_an_attached_bridge()
+        self.router.tidegate(f"group set shop --cap 10Mbps --members {SECOND} --wait")
+        with flow:
+            eventually(lambda: len(flow.times) > 1000, 20)
+        self.expect_bill("egress", flow)
+        self.expect_bill("ingress", flow, group="shop")
+
+    def test_both_ends_pay_for_what_nat_turns_back_into_an_attached_bridge(self):
+        flow, later = self.lay_nat_back_into_an_attached_bridge()
+        self.router.tidegate(f"group set shop --cap 30Mbps --members {SECOND} --wait")
         self.expect_bill("egress", self.expect_capped(flow))
         self.assertEqual(self.billed("ingress", "shop"), self.billed("egress"))
         self.stop()

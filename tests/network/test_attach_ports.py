@@ -5,6 +5,8 @@ Usage: test_attach_ports.py TIDEGATE_PROGRAM [TEST]
 import contextlib
 import fcntl
 import json
+import os
+import shutil
 import socket
 import struct
 import sys
@@ -104,6 +106,30 @@ class Hypervisor(PortsTest):
                     flows.append(guest.enter_context(GuestFlow("tap7", MEMBERS[0], 3 * CAP)))
                 eventually(lambda: flows[-1].times, 20)
         self.expect_bill("egress", *flows)
+
+    def test_nor_is_one_whose_device_is_renamed_to_match_while_nft_fails(self):
+        self.lay_host(["tap*"])
+        folder = self.router.folder
+        (folder / "nft").write_text(
+            f'#!/bin/sh\n[ ! -e {folder}/broken ] && exec {shutil.which("nft")} "$@"\n')
+        (folder / "nft").chmod(0o755)
+        self.router.environment["PATH"] = f"{folder}:{os.environ['PATH']}"
+        self.start("1Gbps")
+        flow = GuestFlow("other", MEMBERS[0], CAP / 10)
+        on_router("ip link set other master br0 up")
+        time.sleep(1.5)  # For the daemon to see the device.
+        with self.server_paused():
+            (folder / "broken").touch()
+            # A new address takes new rules.
+            on_router("ip address add 192.0.2.1/32 dev lo", "ip link set other down",
+                      "ip link set other name tap1")
+        flow.name = "tap1"
+        with flow:
+            eventually(lambda: flow.sent > 100)
+            self.assertEqual(flow.times, [])
+            (folder / "broken").unlink()
+            eventually(lambda: len(flow.times) > 100, 20)
+        self.expect_bill("egress", flow)
 
     def test_a_new_guest_is_closed_while_the_daemon_is_paused_or_dead_and_opens_afterwards(self):
         self.lay_host(["tap*"])
@@ -212,6 +238,44 @@ class Router(PortsTest):
         on_router(f"ip route add 65.0.0.0/9 via {SECOND_OUTSIDE}")
         self.expect_problem("leaves by wan1")
 
+    def expect_a_small_uplink_to_show(self, inwards):
+        self.lay_uplink()
+        lay_link("wan1", "internet", ("203.0.113.1",), (SECOND_OUTSIDE,), "eth1")
+        private, public = "192.168.7.7", "192.0.2.7"
+        run("ip route add 100.64.0.0/24 via 203.0.113.1", "internet")
+        for far in private, public:
+            run(f"ip address add {far}/32 dev lo", "internet")
+            on_router(f"ip route add {far} via {SECOND_OUTSIDE}")
+
+        def flow_to(far):
+            ends = [socket_on(*end, socket.SOCK_DGRAM)
+                    for end in (("customer", MEMBERS[0]), ("internet", far))]
+            return Flow(MEMBERS[0], CAP / 10, sockets=ends[::-1] if inwards else ends)
+        with flow_to(private) as inside, flow_to(SECOND_OUTSIDE) as on_link:
+            eventually(lambda: min(len(inside.times), len(on_link.times)) > 300, 20)
+        self.assertEqual(self.problems(), "")
+        before = self.gap_seconds()
+        with flow_to(public):
+            self.expect_problem("reaches a public address by wan1")
+            eventually(lambda: self.gap_seconds() > before, 20)
+
+    def test_an_upload_by_a_forgotten_uplink_with_few_routes_is_named_and_a_gap(self):
+        self.expect_a_small_uplink_to_show(inwards=False)
+
+    def test_so_is_a_download(self):
+        self.expect_a_small_uplink_to_show(inwards=True)
+
+    def test_uplinks_are_refused_on_a_router_beside_one_with_attach(self):
+        self.lay(cap=None)
+        self.router.write_region([], uplinks=["wan0"])
+        file = self.router.folder / "region.json"
+        region = json.loads(file.read_text())
+        region["servers"].append({"id": "s1", "control": "10.0.0.3:7400", "health": "10.0.0.3:7480",
+                                  "attach": ["lan0"]})
+        file.write_text(json.dumps(region))
+        on_router(f"ip route add 100.64.7.0/24 via {MEMBERS[0]}")
+        self.assertIn("give this one `attach` too", self.router.run_to_end("server", 20).stderr)
+
     def test_a_member_on_a_macvlan_of_a_device_that_is_no_port_is_named(self):
         self.lay()
         on_router("ip link add box link wan0 netns customer type macvlan")
@@ -277,6 +341,14 @@ class Router(PortsTest):
             self.router.start_server()
             eventually(lambda: flow.times, 20)
         self.expect_bill("egress", flow)
+        self.assertEqual(self.gap_seconds(), before)
+
+    def test_the_routers_own_first_macvlan_on_a_port_leaves_no_gap(self):
+        self.lay()
+        time.sleep(2)
+        before = self.gap_seconds()
+        on_router("ip link add vrrp link lan0 type macvlan", "ip link set vrrp up")
+        self.expect_bill("egress", self.expect_capped(Flow(MEMBERS[0], 2 * CAP)))
         self.assertEqual(self.gap_seconds(), before)
 
     def test_a_guest_on_a_macvtap_of_a_members_port_makes_a_planned_stop_a_gap(self):

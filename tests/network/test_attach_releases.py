@@ -57,6 +57,19 @@ class Releases(RouterTest):
         self.lay(cap=None, environment={"LD_PRELOAD": no_tcx})
         self.expect_handovers_to_lose_nothing()
 
+    def test_it_takes_over_straight_from_uplinks(self):
+        self.lay()
+        steps = (this_release, [], {"uplinks": ["wan0"]}), (self.program, ["lan0"], {})
+        for release, attach, settings in steps:
+            self.router.program = release
+            self.router.write_region(attach, **settings)
+            self.router.replace_server()
+        with Flow(MEMBERS[0], 2 * CAP) as up, Flow(MEMBERS[0], 2 * CAP, inwards=True) as down:
+            eventually(lambda: min(len(up.times), len(down.times)) > 3000, 20)
+        for flow, direction in (up, "egress"), (down, "ingress"):
+            self.expect_full_cap(flow)
+            self.expect_bill(direction, flow)
+
     def test_with_bridges_nat_and_a_tunnel(self):
         self.lay(cap=None)
         bridge_over("lan0", GATEWAYS[0])

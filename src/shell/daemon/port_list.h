@@ -23,7 +23,8 @@ struct PortList {
   bool operator==(const PortList&) const = default;
 
   std::vector<std::string> entries;
-  bool are_uplinks = false;  // Otherwise they face the members.
+  bool are_uplinks = false;       // Otherwise they face the members.
+  bool is_beside_attach = false;  // They are uplinks, and another server of the region has `attach`.
 };
 
 }  // namespace tidegate

@@ -199,6 +199,11 @@ void read_nodes(const Fields& top, RegionFile& file) {
     file.servers.back().zone = node.zone();
   }
   if (file.servers.empty()) top.refuse("servers", "at least one is needed");
+  const bool has_attach = std::ranges::any_of(file.servers, [](const RegionFile::Server& server) {
+    return !server.ports.entries.empty() && !server.ports.are_uplinks;
+  });
+  for (RegionFile::Server& server : file.servers)
+    server.ports.is_beside_attach = has_attach && server.ports.are_uplinks;
 }
 
 void read_limits(const Fields& top, RegionFile& file) {

@@ -208,9 +208,18 @@ absl::Status Attachment::publish_facts() {
   return absl::OkStatus();
 }
 
+Attachment::Duty Attachment::duty_of(int device, const DeviceSet& closed) const {
+  if (closed.contains(device)) return Duty::kClosed;
+  if (!layout_.ports.contains(device)) return Duty::kSide;
+  const auto before = placed_.find(device);
+  return !has_begun_ || (before != placed_.end() && before->second == Duty::kPort) ? Duty::kPort
+                                                                                   : Duty::kNewPort;
+}
+
 const Fd& Attachment::code_for(Duty duty, Hook::Side side) const {
   const bool is_incoming = side == Hook::Side::kIncoming;
   if (duty == Duty::kPort) return is_incoming ? program_.port_in : program_.port_out;
+  if (duty == Duty::kNewPort && !is_incoming) return program_.port_out;
   if (duty == Duty::kSide) return is_incoming ? program_.side_in : program_.side_out;
   return is_incoming ? program_.incoming_stand_in : program_.outgoing_stand_in;
 }
@@ -220,14 +229,9 @@ absl::Status Attachment::keep_first(const Hook& hook, Duty duty) {
   if (hook.first_id() == id_of(code)) return absl::OkStatus();
   const Device& device = layout_[hook.device];
   const auto before = placed_.find(hook.device);
-  // The barrier lies behind a port's incoming hook, and would drop what that has billed.
-  const bool awaits_barrier =
-      has_begun_ && before == placed_.end() && duty == Duty::kPort && hook.side == Hook::Side::kIncoming;
-  const Fd& stand_in = code_for(Duty::kClosed, hook.side);
-  TIDEGATE_TRY(hook.attach(awaits_barrier ? stand_in : code, stand_in));
-  if (awaits_barrier) behind_barrier_.insert(hook.device);
+  TIDEGATE_TRY(hook.attach(code, code_for(Duty::kClosed, hook.side)));
   if (before == placed_.end()) {
-    if (has_begun_ && duty == Duty::kPort && has_passed_barrier(layout_, device)) mark_gap();
+    if (duty == Duty::kNewPort && has_passed_barrier(layout_, device)) mark_gap();
     return absl::OkStatus();
   }
   if (before->second == duty)
@@ -241,20 +245,19 @@ absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults)
   std::vector<std::pair<int, Duty>> duties;
   for (const auto& [index, device] : layout_.devices()) {
     if (!takes_programs(device) || (!layout_.ports.contains(index) && may_yet_be_moved(device))) continue;
-    const Duty duty = layout_.ports.contains(index) ? Duty::kPort : Duty::kSide;
-    duties.emplace_back(index, closed.contains(index) ? Duty::kClosed : duty);
+    duties.emplace_back(index, duty_of(index, closed));
   }
   absl::Status result;
   is_whole_ = true;
   const auto place = [&](bool of_ports, Hook::Side side) {
     std::erase_if(duties, [&](const auto& entry) {
-      if ((entry.second == Duty::kPort) != of_ports) return false;
+      if ((entry.second == Duty::kPort || entry.second == Duty::kNewPort) != of_ports) return false;
       const Device& device = layout_[entry.first];
       const absl::Status status = keep_first({device.index, side}, entry.second);
       // A device that is down, or has just been deleted, needs no program.
       if (status.ok() || !device.is_up || !exists(device.index)) return !status.ok();
       is_whole_ = false;
-      if (entry.second == Duty::kPort && !list_.names(device.name)) {
+      if (of_ports && !list_.names(device.name)) {
         faults.push_back("a device is closed: " + message_of(in_context(device.name, status)));
       } else {
         result.Update(in_context(device.name, status));
@@ -271,7 +274,7 @@ absl::Status Attachment::place_programs(const DeviceSet& closed, Faults& faults)
   return result;
 }
 
-void Attachment::open_barrier() {
+absl::Status Attachment::open_barrier() {
   wanted_ = {{list_}};
   DeviceSet bare;
   for (const int port : layout_.ports) (placed_.contains(port) ? wanted_.policed : bare).insert(port);
@@ -292,6 +295,13 @@ void Attachment::open_barrier() {
   for (const Prefix& own : own_addresses_.published()) {
     if (has_bridge && !link_local.contains(own.base)) wanted_.rules.own_addresses.insert(own);
   }
+  TIDEGATE_TRY(barrier_.keep(wanted_));
+  for (auto& [index, duty] : placed_) {  // One that fails stays closed until the next look.
+    if (duty == Duty::kNewPort &&
+        Hook{index, Hook::Side::kIncoming}.attach(program_.port_in, program_.incoming_stand_in).ok())
+      duty = Duty::kPort;
+  }
+  return absl::OkStatus();
 }
 
 // It does all that it can, and returns the first failure that leaves the server unready.
@@ -304,12 +314,7 @@ absl::Status Attachment::attach_all(Faults& faults) {
   status.Update(place_programs(find_ways_round(faults), faults));
   status.Update(xdp_.update());
   if (!has_begun_) status.Update(xdp_.detach_others());
-  open_barrier();
-  status.Update(barrier_.keep(wanted_));
-  for (const int port :
-       std::exchange(behind_barrier_, {})) {  // One that fails stays closed until the next look.
-    Hook{port, Hook::Side::kIncoming}.attach(program_.port_in, program_.incoming_stand_in).IgnoreError();
-  }
+  status.Update(open_barrier());
   const auto has_link = [this](int port) { return layout_[port].has_link; };
   const bool awaits_guests = !list_.are_uplinks && std::ranges::any_of(list_.entries, PortList::is_pattern);
   if (!awaits_guests && std::ranges::none_of(layout_.ports, has_link))
@@ -362,8 +367,7 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
     if (leaks_ || local_now() < marks_until_) ++program_.shared->billing_doubts;
     const int ready = ppoll(inputs.data(), inputs.size(), &patience, nullptr);
     const bool has_route_changed = inputs.front().revents != 0;
-    if (has_new_stray() || ready > (has_route_changed ? 1 : 0) ||
-        (has_route_changed && watch_.has_new_default_route()))
+    if (has_new_stray() || ready > (has_route_changed ? 1 : 0) || (has_route_changed && watch_.has_new_way()))
       return;
     const Instant now = local_now();
     if (now < check_due) continue;

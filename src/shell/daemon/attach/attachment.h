@@ -53,8 +53,9 @@ class Attachment {
   [[nodiscard]] FaultReport& faults() { return faults_; }
 
  private:
-  // Which programs a device has.
-  enum class Duty : std::uint8_t { kPort, kSide, kClosed };
+  // Which programs a device has. The barrier lies behind a port's incoming hook, and would drop what that has
+  // billed. So a new port has a stand-in there until the barrier has opened.
+  enum class Duty : std::uint8_t { kPort, kNewPort, kSide, kClosed };
   using Faults = std::vector<std::string>;
 
   [[nodiscard]] absl::Status read_layout();
@@ -64,10 +65,11 @@ class Attachment {
   void keep_former_ports_closed();
   [[nodiscard]] DeviceSet find_ways_round(Faults& faults);
   [[nodiscard]] absl::Status publish_facts();
+  [[nodiscard]] Duty duty_of(int device, const DeviceSet& closed) const;
   [[nodiscard]] const Fd& code_for(Duty duty, Hook::Side side) const;
   [[nodiscard]] absl::Status keep_first(const Hook& hook, Duty duty);
   [[nodiscard]] absl::Status place_programs(const DeviceSet& closed, Faults& faults);
-  void open_barrier();
+  [[nodiscard]] absl::Status open_barrier();
   [[nodiscard]] absl::Status attach_all(Faults& faults);
   [[nodiscard]] bool is_first_on(int device) const;
   [[nodiscard]] bool is_still_first();
@@ -89,8 +91,7 @@ class Attachment {
   std::map<Place, DeviceFacts> published_;
   std::map<int, Duty> placed_;
   DeviceSet former_ports_;
-  DeviceSet behind_barrier_;       // New ports, whose incoming hooks have stand-ins until the barrier opens.
-  std::map<int, Instant> strays_;  // The devices that are no ports, and when a member last used them.
+  std::map<int, Instant> strays_;     // The devices that are no ports, and when a member last used them.
   std::vector<std::string> awaited_;  // The names that no device has had since the start.
   Instant looked_at_ = kLongAgo;
   Instant marks_until_ = kLongAgo;

@@ -36,19 +36,21 @@ class Layout {
   // The bridge that it is, or lies on. 0 if there is none.
   [[nodiscard]] int bridge_of(int index) const;
 
-  DeviceSet ports;           // The devices that the region file names.
-  bool are_uplinks = false;  // Otherwise those face the members.
+  DeviceSet ports;                // The devices that the region file names.
+  bool are_uplinks = false;       // Otherwise those face the members.
+  bool is_beside_attach = false;  // As in the PortList.
 
   DeviceSet addressed;       // They have an address beyond their link's own.
   DeviceSet default_ways;    // A default route leaves by them, or routes to much of the Internet do.
   DeviceSet main_ways;       // Those of them that are so in the main table.
+  DeviceSet gateway_ways;    // A route leads to another router by them.
   DeviceSet with_guests;     // Ports that take frames for a macvtap, or for a container's macvlan.
   DeviceSet to_own_tunnels;  // Veths into a namespace to which a tunnel of this one has been moved.
   DeviceSet timed;           // Their queues send by delivery time, so no stamp passes them.
   DeviceSet in_flowtables;   // Of nftables.
   DeviceSet offloaded;       // They are in a flowtable that hands its flows to the card.
   DeviceSet asked_for;       // Some outgoing filter matches the packets that have come in at them.
-  DeviceSet unshared;  // Ports with no further link address, and no incoming program or filter of others.
+  DeviceSet unshared;        // Ports with no guests, and no incoming program or filter of others.
   bool bridges_call_firewall = false;  // As the module br_netfilter has them do.
 
  private:

@@ -13,6 +13,7 @@
 
 #include "base/status.h"
 #include "daemon/attach/hook.h"
+#include "daemon/attach/traits.h"
 #include "net/clock.h"
 #include "net/netlink.h"
 
@@ -45,17 +46,29 @@ DeviceSet devices_of_route(std::string_view entry) {
   return ways;
 }
 
+// Any guest can send a router advertisement.
+bool is_operators_route(std::string_view entry) {
+  const auto route = value_of<rtmsg>(entry);
+  return route.rtm_type == RTN_UNICAST && route.rtm_protocol != RTPROT_RA &&
+         (route.rtm_family == AF_INET || route.rtm_family == AF_INET6);
+}
+
+bool has_gateway(std::string_view entry) {
+  return is_operators_route(entry) &&
+         std::ranges::any_of(std::array{RTA_GATEWAY, RTA_VIA, RTA_MULTIPATH}, [&](std::uint16_t type) {
+           return !find_attribute(attributes_of<rtmsg>(entry), type).empty();
+         });
+}
+
 // How much of the Internet a route leads to. From 1, which is a /8 or IPv6's /16, that is more than a
-// provider's members have, so it counts as a default route. Any guest can send a router advertisement.
+// provider's members have, so it counts as a default route.
 double reach_of(std::string_view entry) {
   const auto route = value_of<rtmsg>(entry);
   const bool is_ipv4 = route.rtm_family == AF_INET;
-  if (route.rtm_type != RTN_UNICAST || route.rtm_protocol == RTPROT_RA ||
-      (!is_ipv4 && route.rtm_family != AF_INET6))
-    return 0;
-  const auto first = value_of<std::uint8_t>(find_attribute(attributes_of<rtmsg>(entry), RTA_DST));
-  const bool is_public = is_ipv4 ? first != 10 && first != 100 && first < 224 : first >> 5U == 1;
-  return is_public || route.rtm_dst_len <= 1 ? std::ldexp(1, (is_ipv4 ? 8 : 16) - route.rtm_dst_len) : 0;
+  const auto base = value_of<std::array<std::byte, 16>>(find_attribute(attributes_of<rtmsg>(entry), RTA_DST));
+  const bool counts =
+      route.rtm_dst_len <= 1 || is_public(load_address(is_ipv4 ? Family::kIpv4 : Family::kIpv6, base.data()));
+  return counts && is_operators_route(entry) ? std::ldexp(1, (is_ipv4 ? 8 : 16) - route.rtm_dst_len) : 0;
 }
 
 bool is_in_main_table(std::string_view entry) { return value_of<rtmsg>(entry).rtm_table == RT_TABLE_MAIN; }
@@ -90,14 +103,14 @@ void read_sharers(Layout& layout) {
     if (port.master != 0 || port.kind == "tun" || is_plain_tunnel(port)) continue;
     absl::StatusOr<std::set<std::uint64_t>> added = added_addresses_of(index);
     if (!added.ok()) continue;
-    const Hook hook{index, Hook::Side::kIncoming};
-    if (added->empty() && hook.count_all().value_or(2) == (hook.own_program() ? 1 : 0))
-      layout.unshared.insert(index);
     for (const int upper : layout.all_on({index})) {
       if (layout[upper].is({"ipvtap", "macvtap"})) layout.with_guests.insert(index);
       added->erase(layout[upper].link_address);
     }
     if (!added->empty()) layout.with_guests.insert(index);
+    const Hook hook{index, Hook::Side::kIncoming};
+    if (!layout.with_guests.contains(index) && hook.count_all().value_or(2) == (hook.own_program() ? 1 : 0))
+      layout.unshared.insert(index);
   }
 }
 
@@ -150,13 +163,16 @@ absl::Status LayoutWatch::start() {
 }
 
 // A new route counts at once, though the whole list may not be due for a while.
-bool LayoutWatch::has_new_default_route() {
+bool LayoutWatch::has_new_way() {
   bool has_one = false;
   const bool is_whole =
       netlink::read_notices(route_changes_, [&](std::uint16_t type, std::string_view entry) {
         const double reach = reach_of(entry);
         has_one |= reach >= 1;
-        are_routes_stale_ |= reach > 0 && list_.are_uplinks;
+        are_routes_stale_ |= list_.are_uplinks && (reach > 0 || has_gateway(entry));
+        if (list_.are_uplinks && type == RTM_NEWROUTE && has_gateway(entry)) {
+          for (const int device : devices_of_route(entry)) has_one |= gateway_ways_.insert(device).second;
+        }
         if (reach >= 1 && type == RTM_NEWROUTE) default_ways_.merge(devices_of_route(entry));
       });
   are_routes_stale_ |= has_one || !is_whole;
@@ -164,16 +180,19 @@ bool LayoutWatch::has_new_default_route() {
 }
 
 absl::Status LayoutWatch::read_routes() {
-  std::ignore = has_new_default_route();
+  std::ignore = has_new_way();
   const Instant start = local_now();
   if (!are_routes_stale_ || start < routes_due_) return absl::OkStatus();
   std::map<std::pair<int, bool>, double> reaches;
+  DeviceSet gateway_ways;
   const auto take = [&](std::string_view entry) {
+    if (has_gateway(entry)) gateway_ways.merge(devices_of_route(entry));
     const double reach = reach_of(entry);
     for (const int device : devices_of_route(entry)) reaches[{device, is_in_main_table(entry)}] += reach;
   };
   TIDEGATE_TRY(netlink::dump_once(RTM_GETROUTE, netlink::bytes_of(rtmsg{}), take));
   default_ways_ = main_ways_ = {};
+  gateway_ways_ = std::move(gateway_ways);
   for (const auto& [way, reach] : reaches) {
     if (reach >= 1) default_ways_.insert(way.first);
     if (reach >= 1 && way.second) main_ways_.insert(way.first);
@@ -247,11 +266,13 @@ absl::StatusOr<Layout> LayoutWatch::read(const std::vector<DeviceAddress>& addre
   }
   ports_ = layout.ports;
   layout.are_uplinks = list_.are_uplinks;
+  layout.is_beside_attach = list_.is_beside_attach;
   for (const DeviceAddress& own : addresses) {
     if (!own.is_for_its_link) layout.addressed.insert(own.device);
   }
   layout.default_ways = default_ways_;
   layout.main_ways = main_ways_;
+  layout.gateway_ways = gateway_ways_;
   layout.asked_for = asked_for_;
   layout.timed = timed_;
   layout.bridges_call_firewall =

@@ -19,9 +19,9 @@ class LayoutWatch {
   // A device stays a port when it is renamed.
   [[nodiscard]] absl::StatusOr<Layout> read(const std::vector<DeviceAddress>& addresses);
 
-  // It is readable after any change of a route. Then call has_new_default_route().
+  // It is readable after any change of a route. Then call has_new_way().
   [[nodiscard]] const Fd& route_changes() const { return route_changes_; }
-  [[nodiscard]] bool has_new_default_route();
+  [[nodiscard]] bool has_new_way();
 
   // The kernel says nothing when a route goes with its device's address or link.
   void doubt_routes() { are_routes_stale_ = true; }
@@ -35,6 +35,7 @@ class LayoutWatch {
   DeviceSet ports_;
   DeviceSet default_ways_;
   DeviceSet main_ways_;
+  DeviceSet gateway_ways_;
   DeviceSet in_flowtables_;
   DeviceSet asked_for_;
   DeviceSet timed_;

@@ -23,8 +23,12 @@ struct Payers {
 
 // Which end of a packet has to pay, and on which side of its device.
 struct alignas(4) Toll {
+  // Whether a drop here is the other end's loss too. When a destination drops, the source is mostly billed.
+  [[nodiscard]] bool costs_other_end() const { return direction == Direction::kEgress || owes_first_bill; }
+
   Direction direction;
   bool is_incoming = false;
+  bool owes_first_bill = false;  // The other end has just paid at this hook, and is billed if it leaves.
 };
 
 // Where a packet was taken out of the kernel, and what it would lose on its way through a TAP.

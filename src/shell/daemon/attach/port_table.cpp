@@ -117,16 +117,30 @@ std::optional<Flaw> guest_rule(const Layout& layout, const Device& port) {
 constexpr std::array<Rule*, 7> kRules = {kind_rule,   bond_rule,      bridge_rule, twice_rule,
                                          macsec_rule, flowtable_rule, guest_rule};
 
-// Packets reach an uplink through what lies on it, and through a veth whose other end is on its bridge.
-DeviceSet ways_to_uplinks(const Layout& layout) {
-  DeviceSet ways = layout.all_on(layout.ports);
-  for (std::size_t before = 0; before < ways.size(); ways = layout.all_on(ways)) {
-    before = ways.size();
-    for (const auto& [index, device] : layout.devices()) {
-      if (layout.ports.contains(device.peer) || ways.contains(layout[device.peer].master)) ways.insert(index);
+// Nothing tells a card that faces members from one that leads outside, if no route goes by it.
+void find_bridged_cards(const Layout& layout, std::vector<Flaw>& flaws) {
+  const DeviceSet on_ports = layout.all_on(layout.ports);
+  for (const auto& [index, device] : layout.devices()) {
+    if (layout[device.master].kind == "bridge" && on_ports.contains(device.master) &&
+        !on_ports.contains(index) && lies_on_card(layout, index)) {
+      flaws.push_back(
+          {fmt::format("{} is a further card in {}, and may lead past the uplinks: name it in "
+                       "`uplinks` too, or in `attach` if it faces members",
+                       device.name, layout[device.master].name)});
     }
   }
-  return ways;
+}
+
+// A packet between the two kinds of list would cross no port, or two.
+void find_other_routers(const Layout& layout, std::vector<Flaw>& flaws) {
+  const DeviceSet ways = ways_to_uplinks(layout);
+  for (const int index : layout.gateway_ways) {
+    if (ways.contains(index) || layout[index].index == 0) continue;
+    flaws.push_back(
+        {fmt::format("a route leads to another router by {}, past the uplinks, and other servers "
+                     "have `attach`: give this one `attach` too",
+                     layout[index].name)});
+  }
 }
 
 void find_forgotten_uplinks(const Layout& layout, std::vector<Flaw>& flaws) {
@@ -165,12 +179,21 @@ std::vector<Flaw> find_flaws(const Layout& layout) {
       break;
     }
   }
-  if (layout.are_uplinks) find_forgotten_uplinks(layout, flaws);
+  if (!layout.are_uplinks) return flaws;
+  find_forgotten_uplinks(layout, flaws);
+  find_bridged_cards(layout, flaws);
+  if (layout.is_beside_attach) find_other_routers(layout, flaws);
   return flaws;
 }
 
 Flaw flaw_of_stray(const Layout& layout, int index) {
   const Device& device = layout[index];
+  if (layout.are_uplinks && has_ethernet_headers(device) && !is_encrypted_tunnel(device)) {
+    return {
+        fmt::format("a member reaches a public address by {}, past the uplinks: name it in `uplinks` too, "
+                    "use `attach`, or put that address in a group",
+                    device.name)};
+  }
   if (layout.are_uplinks)
     return {
         fmt::format("members' packets pass the uplinks inside {}: name it in `uplinks` too", device.name)};

@@ -99,7 +99,7 @@ std::uint64_t own_namespace() {
   return number;
 }
 
-absl::Status load_code(Program& program) {
+absl::Status load_code(Program& program, bool has_uplinks) {
   libbpf_set_print(print_program_warnings);
   const std::unique_ptr<bpf_object, decltype(&bpf_object__close)> object(
       bpf_object__open_mem(tidegate_bpf_start, tidegate_bpf_end - tidegate_bpf_start, nullptr),
@@ -108,6 +108,10 @@ absl::Status load_code(Program& program) {
   const auto use = [&](const char* name, const Fd& map) {
     return bpf_map__reuse_fd(bpf_object__find_map_by_name(object.get(), name), map.get()) == 0;
   };
+  // Linux cuts the second name to kSideInName, so no later daemon takes an uplink for a members' port.
+  const std::array port_in_names = {"tidegate_in", "tidegate_unwrap_at_uplink"};
+  bpf_program__set_autoload(
+      bpf_object__find_program_by_name(object.get(), port_in_names[has_uplinks ? 0 : 1]), false);
   const std::uint64_t own = own_namespace();
   if (bpf_map__set_initial_value(bpf_object__find_map_by_name(object.get(), ".rodata.own"), &own,
                                  sizeof own) != 0 ||
@@ -121,7 +125,7 @@ absl::Status load_code(Program& program) {
     const int fd = bpf_program__fd(bpf_object__find_program_by_name(object.get(), name));
     return required(fcntl(fd, F_DUPFD_CLOEXEC, 0), "cannot keep the BPF program");
   };
-  program.port_in = take("tidegate_in");
+  program.port_in = take(port_in_names[has_uplinks ? 1 : 0]);
   program.port_out = take("tidegate_out");
   program.side_in = take(kSideInName);
   program.side_out = take("tidegate_exit");
@@ -155,7 +159,7 @@ absl::StatusOr<Program> Program::load(bool has_uplinks) {
                                               sizeof(XdpRoute), 4 * kXdpRoutes));
   TIDEGATE_ASSIGN(program.device_map, make_map(BPF_MAP_TYPE_HASH, "tidegate_facts", sizeof(Place),
                                                sizeof(DeviceFacts), kMostDevices));
-  TIDEGATE_TRY(load_code(program));
+  TIDEGATE_TRY(load_code(program, has_uplinks));
 
   TIDEGATE_ASSIGN(void* const shared, map_memory(program.shared_map, sizeof(SharedMemory), kTableBytes));
   TIDEGATE_ASSIGN(void* const first_core,

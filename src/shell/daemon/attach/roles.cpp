@@ -24,6 +24,14 @@ bool may_hide_member(const Layout& layout, const Device& device) {
           (device.kind == "veth" && device.leads_elsewhere && layout.lowers_of(device.master).size() > 1));
 }
 
+// What goes into a tunnel pays where that leaves the machine.
+bool may_lead_outside(const Layout& layout, int index) {
+  const auto is_tunnel = [&](int lower) { return (traits_of_kind(layout[lower]) & (kWraps | kOpaque)) != 0; };
+  return (layout.gateway_ways.contains(index) ||
+          (layout.addressed.contains(index) && lies_on_card(layout, index))) &&
+         std::ranges::none_of(layout.stack_of(index), is_tunnel);
+}
+
 // A flowtable goes down through VLANs and bridges. `vlan` is the tag that the port's frames have at `upper`.
 void follow_down(const Layout& layout, const Device& upper, std::uint32_t vlan, DeviceFacts facts,
                  Undersides& found) {
@@ -58,6 +66,23 @@ void add_undersides(const Layout& layout, std::map<Place, DeviceFacts>& all) {
 
 }  // namespace
 
+DeviceSet ways_to_uplinks(const Layout& layout) {
+  DeviceSet ways = layout.all_on(layout.ports);
+  for (std::size_t before = 0; before < ways.size(); ways = layout.all_on(ways)) {
+    before = ways.size();
+    for (const auto& [index, device] : layout.devices()) {
+      if (layout.ports.contains(device.peer) || ways.contains(layout[device.peer].master)) ways.insert(index);
+    }
+  }
+  return ways;
+}
+
+bool lies_on_card(const Layout& layout, int index) {
+  return std::ranges::any_of(layout.stack_of(index), [&](int lower) {
+    return layout[lower].kind.empty() && !layout[lower].has_no_parent && has_ethernet_headers(layout[lower]);
+  });
+}
+
 Undersides undersides_of(const Layout& layout, int port) {
   Undersides found;
   follow_down(layout, layout[port], Place::kAnyVlan,
@@ -72,6 +97,7 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
   }
   port_by_bridge.erase(0);
   const DeviceSet below_ports = layout.stack_of(layout.ports);
+  const DeviceSet ways = layout.are_uplinks ? ways_to_uplinks(layout) : DeviceSet();
 
   std::map<Place, DeviceFacts> all;
   for (const auto& [index, device] : layout.devices()) {
@@ -92,6 +118,8 @@ std::map<Place, DeviceFacts> describe_devices(const Layout& layout) {
     add(kBelowFirewall, has_port_above && (layout.bridges_call_firewall || master.calls_firewall));
     add(kAskedFor, layout.asked_for.contains(index) && has_ethernet_headers(device) && device.kind != "ifb");
     add(kMayHideMember, !below_ports.contains(index) && may_hide_member(layout, device));
+    add(kMayLeadOutside, layout.are_uplinks && !below_ports.contains(index) && !ways.contains(index) &&
+                             may_lead_outside(layout, index));
   }
   if (!layout.in_flowtables.empty()) add_undersides(layout, all);
   return all;

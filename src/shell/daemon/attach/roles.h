@@ -17,4 +17,10 @@ struct Undersides {
 };
 [[nodiscard]] Undersides undersides_of(const Layout& layout, int port);
 
+// Packets reach an uplink through what lies on it, and through a veth whose other end is on its bridge.
+[[nodiscard]] DeviceSet ways_to_uplinks(const Layout& layout);
+
+// Whether it is a card, or lies on one.
+[[nodiscard]] bool lies_on_card(const Layout& layout, int index);
+
 }  // namespace tidegate::attach

@@ -194,9 +194,8 @@ void TapPort::end_copies(const TakenPacket& first, Release* release) {
 void TapPort::carry_out(TakenPacket packet, Decision decision) {
   if (decision.verdict != Verdict::kHold) taps_.settle_debt(packet, passes(decision.verdict));
   if (decision.verdict == Verdict::kDrop) {
-    // When the destination drops a packet, its source has been billed already.
-    if (packet.origin.toll.direction == Direction::kEgress)
-      worker_.count_refused_for(packet.peer, packet.header, Direction::kEgress);
+    if (const Toll toll = packet.origin.toll; toll.costs_other_end())
+      worker_.count_refused_for(packet.peer, packet.header, toll.direction);
     end_copies(packet, nullptr);
     return taps_.finish(packet);
   }

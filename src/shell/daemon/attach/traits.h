@@ -3,6 +3,8 @@
 #include <compare>
 #include <cstdint>
 
+#include "base/address.h"
+
 namespace tidegate::attach {
 
 // What the daemon tells the programs of a device. An Ethernet card has none of these.
@@ -20,8 +22,17 @@ enum Trait : std::uint16_t {
   kMayHideMember = 1U << 10U,  // It is no port, but may have to be one: see `stray_device`.
   kUnwraps = 1U << 11U,    // It leads to a namespace that has the device of a tunnel which ends in this one.
   kUnderPort = 1U << 12U,  // A flowtable may take its frames past a port above: see bpf/shortcuts.h.
-  kInsideBridge = 1U << 13U,  // It is one of several ports of a bridge that is, or has on it, a port.
+  kInsideBridge = 1U << 13U,    // It is one of several ports of a bridge that is, or has on it, a port.
+  kMayLeadOutside = 1U << 14U,  // It may be an uplink that is missing from the list.
 };
+
+// Whether it can be on the Internet.
+[[nodiscard]] inline bool is_public(const Address& address) {
+  if (address.family != Family::kIpv4) return address.high >> 61U == 1;
+  const std::uint64_t bits = address.low;
+  return bits >> 24U != 0 && bits >> 24U != 10 && bits >> 22U != 0x6440U >> 6U && bits >> 16U != 0xa9fe &&
+         bits >> 20U != 0xac1 && bits >> 16U != 0xc0a8 && bits >> 24U < 224;
+}
 
 // What DeviceFacts are about: a device, or its frames of one VLAN, or all of its other frames. The last two
 // have kUnderPort if they are a port's, and then its link address, and kBridged if a bridge lies between.

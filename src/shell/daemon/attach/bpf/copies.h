@@ -38,7 +38,8 @@ namespace {
 
 // Has one end of an outgoing packet pay. The result has the cap to bill, which a further copy lacks. If the
 // first copy is at the daemon, the others follow it, and join it there.
-[[gnu::always_inline]] Payment pay_once(Packet& packet, CoreMemory& core, Frame& frame, Direction end) {
+[[gnu::always_inline]] Payment pay_once(Packet& packet, CoreMemory& core, Frame& frame, Toll toll) {
+  const Direction end = toll.direction;
   if (is_free(packet, frame, end)) return {kGoOn};
   const bool may_be_copy = is_multicast(frame.header.destination) || has_trait(packet.ifindex, kBridged);
   CoreMemory::Flood& flood = wrapped_at(core.floods, static_cast<unsigned>(end));
@@ -47,7 +48,7 @@ namespace {
     frame.paid.at(end) = flood.cap;
     return {flood.action};
   }
-  const Payment payment = police(packet, core, frame, {end});
+  const Payment payment = police(packet, core, frame, toll);
   frame.paid.at(end) = payment.cap;
   if (may_be_copy) {
     flood.action = payment.action;

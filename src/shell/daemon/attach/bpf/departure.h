@@ -96,8 +96,10 @@ extern "C" [[gnu::noinline]] int must_trace(__sk_buff* packet, int is_billed_her
   return is_billed_above != 0 || exit.explains_drops.get() || exit.probed_device.get() == packet->ifindex;
 }
 
-// Puts the packet into its device's queue, and bills `cap` for it unless that is 0.
-extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, unsigned cap, int sends_down) {
+// Puts the packet into its device's queue, and bills the caps for it that are not 0. The second needs a
+// first.
+extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, unsigned cap, unsigned second,
+                                         int sends_down) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr || (cap != 0 && shared().has_closed_bills.get())) return kDrop;
   // A copy overwrites the frame.
@@ -124,6 +126,7 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
     (is_sent ? core->trace.is_taken_below : core->trace.is_lost_below).set(true);
   if (is_sent) {
     bill(*core, cap, length);
+    bill(*core, second, length);
   } else {
     count_unsent(*core, paid.source, length);
     count_unsent(*core, paid.destination, length);
@@ -144,7 +147,8 @@ extern "C" [[gnu::noinline]] int enqueue(__sk_buff* packet, FrameWords* words, u
 namespace {
 
 // For a forwarded packet without a stamp. Each queue on its way takes its own surcharge.
-[[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, CapId cap) {
+[[gnu::always_inline]] int depart(Packet& packet, CoreMemory& core, Frame& frame, CapId cap, CapId second) {
+  if (cap == 0) std::swap(cap, second);
   const ExitState& exit = wrapped_at(shared().exits, packet.ifindex);
   if (exit.surcharge.get() != 0) {
     take_surcharge(core, frame, frame.paid.source, exit);
@@ -156,7 +160,7 @@ namespace {
     frame.wraps_tcp |= frame.protocol == octets::kTcp;
     if (stamp_forwarded(&packet, words_of(frame)) != kGoOn) return kDrop;
   }
-  return frame.paid.empty() && cap == 0 ? kGoOn : enqueue(&packet, words_of(frame), cap, sends_down);
+  return frame.paid.empty() && cap == 0 ? kGoOn : enqueue(&packet, words_of(frame), cap, second, sends_down);
 }
 
 }  // namespace

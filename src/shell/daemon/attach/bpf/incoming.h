@@ -9,7 +9,28 @@
 // What the programs do with a packet that comes in.
 namespace tidegate::attach {
 
+// Whether only another router can lead to it, and no group has it.
+[[nodiscard]] inline bool is_far_stranger(const Address& address) {
+  const TrieKey key(Prefix::single(address), /*is_subnet=*/true);
+  return call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) == nullptr && !is_own(address) &&
+         slot_of(address) == kNoGroup;
+}
+
 extern "C" {
+// At a device with kMayLeadOutside, where that end would pay if it were an uplink.
+[[gnu::noinline]] int look_for_uplink(__sk_buff* packet, FrameWords* words, unsigned number) {
+  if (words == nullptr) return 0;
+  const auto& frame = reinterpret_cast<Frame&>(*words);
+  const auto end = static_cast<Direction>(number);
+  const Address far = frame.member(opposite(end));
+  // An upload has its stamp to show that it is a member's, though NAT may have changed its source.
+  if (is_public(far) && is_far_stranger(far) &&
+      (end == Direction::kEgress ||
+       (!is_own(frame.header.destination) && is_member(slot_of(frame.header.destination)))))
+    shared().stray_device.store(packet->ifindex);
+  return 0;
+}
+
 // At a device with kMayHideMember, where that end would pay if it were a port. The verifier wants a result.
 [[gnu::noinline]] int look_for_stray(__sk_buff* packet, FrameWords* words, unsigned number) {
   if (words == nullptr) return 0;
@@ -43,11 +64,8 @@ extern "C" {
   const auto& header = reinterpret_cast<Frame&>(*words).header;
   const bool is_upload = is_member(slot_of(header.source));
   const Address far = is_upload ? header.destination : header.source;
-  if (is_multicast(header.destination) || !(is_upload || is_member(slot_of(header.destination))) ||
-      slot_of(far) != kNoGroup || is_own(far) || far.low == 0)
-    return 0;
-  const TrieKey key(Prefix::single(far), /*is_subnet=*/true);
-  if (call<BPF_FUNC_map_lookup_elem, void*>(&own_addresses, &key) == nullptr)
+  if (!is_multicast(header.destination) && (is_upload || is_member(slot_of(header.destination))) &&
+      far.low != 0 && is_far_stranger(far))
     shared().stray_device.store(packet->ifindex);
   return 0;
 }
@@ -128,7 +146,12 @@ extern "C" {
       has_trait(packet->ifindex, kEncrypts) ? shared().unpaid_wireguard_at.get() : 0;
   if (is_routed_by_port || (wireguard_at != 0 && ticks_since(wireguard_at - 1) < kTicksOfSeconds))
     return stamp_unpaid(packet, words_of(frame), static_cast<unsigned>(incoming_end()));
-  if (!shared().has_uplinks || slot_of(frame.header.source) == kNoGroup) return kGoOn;
+  if (!shared().has_uplinks) return kGoOn;
+  if (slot_of(frame.header.source) == kNoGroup) {
+    if (has_trait(packet->ifindex, kMayLeadOutside))
+      look_for_uplink(packet, words_of(frame), static_cast<unsigned>(Direction::kIngress));
+    return kGoOn;
+  }
   return Stamp::of_address(Stamp::kFromMember, frame, Direction::kEgress).put_on(*packet) ? kGoOn : kDrop;
 }
 }

@@ -16,8 +16,9 @@ enum class Step : std::uint8_t {
 
 struct alignas(8) Dues {
   Step step;
-  bool owes_port = false;  // The end that pays on the way out of a port has yet to.
-  CapId cap = 0;           // That it has paid at the daemon, and that this hook is to bill.
+  bool owes_port = false;        // The end that pays on the way out of a port has yet to.
+  bool owes_first_bill = false;  // As in a Toll.
+  CapId cap = 0;                 // That it has paid at the daemon, and that this hook is to bill.
 };
 
 namespace {
@@ -62,7 +63,9 @@ Step take_members_source(Packet& packet, Frame& frame, Stamp stamp) {
 }
 
 // Past a queue that goes by delivery times, an uplink could not tell whose packet NAT or a tunnel has hidden.
-Step pass_members_source(Packet& packet, const Frame& frame, Stamp stamp) {
+Step pass_members_source(Packet& packet, Frame& frame, Stamp stamp) {
+  if (has_trait(packet.ifindex, kMayLeadOutside))
+    look_for_uplink(&packet, words_of(frame), static_cast<unsigned>(Direction::kEgress));
   if (shared().has_uplinks && wrapped_at(shared().exits, packet.ifindex).is_timed.get() &&
       has_trait(packet.ifindex, kInner) &&
       (!stamp.has_address(frame.header.source) || has_trait(packet.ifindex, kWraps)))
@@ -158,6 +161,7 @@ Step judge(Packet& packet, Frame& frame, bool is_ip, bool is_port) {
 Dues dues_after_release(Packet& packet, Frame& frame, bool is_port) {
   const Release& release = release_of(packet);
   const Direction end = release.origin.toll.direction;
+  const bool owes_first_bill = release.origin.toll.owes_first_bill;
   const CapId payer = release.payer;
   frame.paid = release.origin.paid;
   if (payer != kUnpagedCap) frame.paid.at(end) = payer != 0 ? payer : release.cap;
@@ -166,7 +170,7 @@ Dues dues_after_release(Packet& packet, Frame& frame, bool is_port) {
   if (take_back(&packet, words_of(frame)) != kGoOn) return {Step::kDrop};
   frame.member(end) = member;
   return {Step::kDepart, end == incoming_end() && (is_port || has_trait(packet.ifindex, kBelowFirewall)),
-          payer};
+          owes_first_bill, payer};
 }
 
 }  // namespace
@@ -247,13 +251,14 @@ template <bool kIsPort>
   if (dues.step == Step::kDrop) return kDrop;
 
   Payment payment{kGoOn, dues.cap};
-  if (dues.step == Step::kCollect) payment = pay_once(packet, *core, frame, incoming_end());
+  if (dues.step == Step::kCollect) payment = pay_once(packet, *core, frame, {incoming_end()});
   if (payment.action == kGoOn && dues.owes_port) {
-    bill(*core, payment.cap, frame.header.length);
+    dues.owes_first_bill = payment.cap != 0 && payment.cap != kUnpagedCap;
     frame.is_billed_above = false;
-    payment = pay_once(packet, *core, frame, opposite(incoming_end()));
+    payment = pay_once(packet, *core, frame, {opposite(incoming_end()), false, dues.owes_first_bill});
   }
-  return payment.action == kGoOn ? depart(packet, *core, frame, payment.cap) : payment.action;
+  if (payment.action != kGoOn) return payment.action;
+  return depart(packet, *core, frame, payment.cap, dues.owes_first_bill ? frame.paid.at(incoming_end()) : 0);
 }
 
 // As stop_incoming(), on any device.

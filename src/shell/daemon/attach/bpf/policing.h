@@ -142,11 +142,10 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
 
 int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome outcome) {
   if (outcome.verdict == Verdict::kDrop) {
-    // When the destination drops a packet, its source has been billed already.
-    if (const GroupId peer =
-            toll.direction == Direction::kEgress ? slot_of(frame.header.destination) : kNoGroup;
+    const Direction other = opposite(toll.direction);
+    if (const GroupId peer = toll.costs_other_end() ? slot_of(frame.member(other)) : kNoGroup;
         is_member(peer))
-      count_other_end(core, cap_id(peer, Direction::kIngress), outcome.cap, frame.header.length);
+      count_other_end(core, cap_id(peer, other), outcome.cap, frame.header.length);
     core.dropped_packets.add(1);
     return kDrop;
   }

@@ -12,6 +12,7 @@ namespace tidegate::attach {
 
 extern "C" {
 [[gnu::section("tc")]] int tidegate_in(Packet* packet) { return come_in_at_port(*packet); }
+[[gnu::section("tc")]] int tidegate_unwrap_at_uplink(Packet* packet) { return come_in_at_port(*packet); }
 [[gnu::section("tc")]] int tidegate_out(Packet* packet) {
   return count_for_driver(*packet, go_out</*kIsPort=*/true>(*packet));
 }

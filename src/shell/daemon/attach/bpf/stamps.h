@@ -133,6 +133,7 @@ class Stamp {
     frame.paid = {cap_at(kSlotBits, Direction::kEgress), cap_at(0, Direction::kIngress)};
     frame.is_billed_above = (bits_ & kIsBilledAbove) != 0;
     frame.wraps_tcp = (bits_ & kWrapsTcp) != 0;
+    if (frame.wraps_tcp) frame.header.tcp_flow = kSomeTcpFlow;
   }
 
   // If it fails, the packet must be dropped. One that is not IP and has no Ethernet header goes without.
