@@ -29,12 +29,14 @@ NUMBERS = itertools.count()
 
 def start(command: list, cores: list[int], host: str | None = None, **options) -> subprocess.Popen:
     """The process ends with this one."""
-    bound = ["setpriv", "--pdeathsig", "KILL", "taskset", "-c", ",".join(map(str, cores)), *command]
+    bound = ["setpriv", "--pdeathsig", "TERM", "taskset", "-c", ",".join(map(str, cores)), *command]
     return subprocess.Popen(words_for(bound, host), **options)
 
 
 def cpu_ns(process: int) -> int:
-    return sum(int((task / "schedstat").read_text().split()[0])
+    """With its children, such as a server's standby."""
+    return sum(int((task / "schedstat").read_text().split()[0]) +
+               sum(cpu_ns(int(child)) for child in (task / "children").read_text().split())
                for task in pathlib.Path(f"/proc/{process}/task").iterdir())
 
 

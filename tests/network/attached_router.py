@@ -4,17 +4,21 @@
 
 The caller's own namespace runs the allocator, and has a link of its own to the router.
 """
+import contextlib
 import ctypes
+import http.client
 import json
 import os
 import pathlib
 import random
 import re
+import signal
 import socket
 import subprocess
 import sys
 import time
 import unittest
+import urllib.error
 import urllib.request
 
 from network import SKIPPED, eventually, made_on, run, words_for
@@ -135,11 +139,42 @@ def masquerade():
         "router")
 
 
+def kill_with_children(node: subprocess.Popen) -> None:
+    """A standby goes first, or it would take over. Their parent ends once they have gone."""
+    children = pathlib.Path(f"/proc/{node.pid}/task/{node.pid}/children")
+    while node.poll() is None:
+        for process in children.read_text().split()[::-1] or [node.pid]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(int(process), signal.SIGKILL)
+        node.send_signal(signal.SIGCONT)
+        time.sleep(0.005)
+
+
+def ask(url: str) -> tuple[int, str]:
+    """The status is 0 without an answer."""
+    try:
+        with urllib.request.urlopen(url, timeout=5) as answer:
+            return answer.status, answer.read().decode()
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.code, error.read().decode()
+    except (OSError, http.client.HTTPException):
+        return 0, ""
+
+
+def processes_at(health: str) -> tuple[int, int]:
+    """The one that serves and its standby. Each is 0 if there is none."""
+    return (*map(int, re.findall(r"\d+", ask(f"http://{health}/standbyz")[1])), 0, 0)[:2]
+
+
 class AttachedRouter:
     min_cap = "10Mbps"
+    has_standby = False  # Most tests kill or pause the only process, to see what the kernel does without one.
 
     def __init__(self, program: str, folder: pathlib.Path, environment: dict[str, str] | None = None) -> None:
         self.program, self.folder = program, folder
+        # That release has no setting to turn it off.
+        self.has_standby |= str(program) == os.path.abspath(os.environ.get("TIDEGATE_LAST_RELEASE", ""))
         self.environment = {**os.environ, **(environment or {})}
         self.wrapper = with_units_capabilities()  # Words to put before the server's commands.
         mount_pins()
@@ -169,7 +204,8 @@ class AttachedRouter:
             "data_dir": "disks", "min_cap": self.min_cap,
             "allocators": [{"id": "a0", "control": "10.0.0.1:7400", "admin": "127.0.0.1:7443"}],
             "servers": [{"id": "s0", "control": "10.0.0.2:7400", "health": "10.0.0.2:7480",
-                         **({"attach": devices} if devices else {}), "threads": 2, **settings}]}))
+                         **({"attach": devices} if devices else {}), "threads": 2,
+                         **({} if self.has_standby else {"standby": False}), **settings}]}))
         (self.folder / "new.json").rename(self.folder / "region.json")  # The allocator may be reading it.
 
     def node_command(self, verb: str, node: str = "s0") -> list[str]:
@@ -180,19 +216,23 @@ class AttachedRouter:
         return subprocess.run(self.node_command(verb), env=self.environment, capture_output=True, text=True,
                               timeout=patience_s)
 
+    def spawn_server(self) -> None:
+        self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment,
+                                            process_group=0 if self.has_standby else None)
+
     def start_server(self) -> None:
-        self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)
+        self.spawn_server()
         eventually(lambda: self.nodes["s0"].poll() is not None or self.is_leased(), 120)
         assert self.nodes["s0"].poll() is None, "the server has ended"
 
     def replace_server(self) -> None:
         """Starts a second process, which takes over."""
         old = self.nodes["s0"]
-        self.nodes["s0"] = subprocess.Popen(self.node_command("server"), env=self.environment)
+        self.spawn_server()
         try:
             assert old.wait(60) == 0
         finally:
-            old.kill()
+            kill_with_children(old)
         eventually(self.is_leased)
 
     def import_crowd(self, groups: int, size: int = 50) -> None:
@@ -206,12 +246,22 @@ class AttachedRouter:
         self.tidegate(f"import {self.folder / 'crowd.csv'} --wait")
 
     @staticmethod
-    def is_leased() -> bool:
-        try:
-            with urllib.request.urlopen("http://10.0.0.2:7480/readyz", timeout=5) as answer:
-                return b"leased" in answer.read()
-        except OSError:
-            return False
+    def ask(path: str) -> tuple[int, str]:
+        return ask(f"http://10.0.0.2:7480/{path}")
+
+    @classmethod
+    def is_leased(cls) -> bool:
+        return cls.ask("readyz") == (200, "leased\n")
+
+    @staticmethod
+    def await_standby(other_than: int = 0) -> tuple[int, int]:
+        """Returns the process that serves, and that standby."""
+        def has_one():
+            found[:] = processes_at("10.0.0.2:7480")
+            return found[1] not in (0, other_than)
+        found = []
+        eventually(has_one, 120)
+        return tuple(found)
 
     @staticmethod
     def handed_over() -> int:
@@ -234,7 +284,7 @@ class AttachedRouter:
 
     def close(self) -> None:
         for node in self.nodes.values():
-            node.kill()
+            kill_with_children(node) if self.has_standby else node.kill()
             node.wait()
         run(f"umount {PINS}")
         run("ip link delete control")

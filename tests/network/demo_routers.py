@@ -25,7 +25,7 @@ import tempfile
 import threading
 import time
 
-from attached_router import skip_without_bpf
+from attached_router import kill_with_children, skip_without_bpf
 from network import enter_own_namespaces, eventually, health, made_on, run, words_for
 
 ROUTERS = {"s0": 10, "s1": 11, "s2": 12}  # The third byte of each one's subnets.
@@ -85,8 +85,7 @@ class Region:
                 self.command("server" if node in ROUTERS else "allocator", node), stdout=log, stderr=log)
 
     def kill(self, node):
-        self.nodes[node].kill()
-        self.nodes[node].wait()
+        kill_with_children(self.nodes[node])
 
     def check_health(self):
         """As the routers' neighbours do: they spread flows over those that are ready."""

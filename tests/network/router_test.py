@@ -59,9 +59,9 @@ class RouterTest(unittest.TestCase):
         self.router.nodes["s0"].send_signal(signal.SIGCONT)
 
     @contextlib.contextmanager
-    def thread_paused(self, wanted, in_call=lambda _: True):
+    def thread_paused(self, wanted, in_call=lambda _: True, process=None):
         """`in_call` chooses the place, by the words of a system call: its number and its arguments."""
-        names = pathlib.Path(f"/proc/{self.router.nodes['s0'].pid}/task").glob("*/comm")
+        names = pathlib.Path(f"/proc/{process or self.router.nodes['s0'].pid}/task").glob("*/comm")
         thread = next(int(name.parent.name) for name in names if name.read_text() == wanted + "\n")
         libc = ctypes.CDLL(None)
         for request in PTRACE_SEIZE, PTRACE_INTERRUPT:

@@ -72,7 +72,8 @@ class Region:
         AttachedRouter.lay_links()
         lay_second_router()
         routers = [{"id": f"s{i}", "control": f"10.0.{i}.2:7400", "health": f"10.0.{i}.2:7480",
-                    "attach": attached} for i, attached in enumerate((first_attached, ["lan0"]))]
+                    "attach": attached, "standby": False}
+                   for i, attached in enumerate((first_attached, ["lan0"]))]
         relay = {"id": "s2", "control": "10.0.0.1:7410", "health": "10.0.0.1:7480",
                  "data": "%s:%d" % RELAY, "next_hop": "%s:%d" % NEXT_HOP}
         (folder / "region.json").write_text(json.dumps({

@@ -1,6 +1,7 @@
 #include "node/handover.h"
 
 #include "lease/timing.h"
+#include "node/estate.h"
 #include "node/small_region.h"
 #include "packet/header.h"
 
@@ -153,6 +154,78 @@ TEST_F(HandoverTest, ANodeThatHasStoodByWaitsFromWhenItTakesOver) {
   const Duration wait = time_until_leased();
   EXPECT_GE(wait, 1s);
   EXPECT_LT(wait, 1100ms);
+}
+
+class EstateTest : public HandoverTest {
+ protected:
+  EstateTest() {
+    kill({servers[0]});
+    s(0).server.emplace(
+        now, ServerOptions{.id = servers[0], .seeds = all, .seed = 7, .disk = s(0), .estate = estate_.get()},
+        s(0));
+    run(3s);
+  }
+  ~EstateTest() override { kill({servers[0]}); }
+
+  Will will_after(Duration silence) {
+    return read_will(now + silence, *estate_, [this](CapId cap) { return &s0().bucket(cap); });
+  }
+
+  void take_over() {
+    const Will will = will_after(0s);
+    start({servers[0]});
+    s0().inherit(now, will.handover.value(), 0s);
+  }
+
+ private:
+  std::unique_ptr<Estate, decltype(&free)> estate_{static_cast<Estate*>(calloc(1, sizeof(Estate))), free};
+};
+
+TEST_F(EstateTest, AKilledProcessLeavesALeaseAtOnceAndItsDebts) {
+  for (int i = 0; i < 2; ++i) send_jumbo_packet();
+  const Instant paid_at = s0().policer().gates().find(kCap)->allowance.meter().paid_until();
+  take_over();
+  EXPECT_LT(time_until_leased(), 10ms);
+  ASSERT_LT(now, paid_at);
+  const Gate* const gate = s0().policer().gates().find(kCap);
+  ASSERT_NE(gate, nullptr);
+  EXPECT_GT(gate->allowance.owed(now), 0);
+  EXPECT_GE(gate->allowance.owed_until(), paid_at);
+}
+
+TEST_F(EstateTest, APacketThatIsOnItsWayOutIsOwedFromTheFence) {
+  const PacketHeader packet{.source = Address::ipv4(0x0a00'0001), .length = 9000};
+  Decision decision;
+  s0().admit(now, {&packet, 1}, {&decision, 1});
+  ASSERT_EQ(decision.verdict, Verdict::kForward);
+  wire::Handover handover;
+  ASSERT_TRUE(handover.ParseFromString(will_after(300ms).handover.value()));
+  ASSERT_EQ(handover.debts_size(), 1);
+  const wire::Handover::Debt& debt = handover.debts(0);
+  EXPECT_GE(bytes_per_second(debt.share(), Rate{10 * kMbps}) * debt.paid_in_us() / 1e6, 9000);
+}
+
+TEST_F(EstateTest, ItNamesEachVersionThatTheProcessHasApplied) {
+  ASSERT_TRUE(save(put("shop", "10.0.0.2")).ok());
+  run(100ms);
+  wire::Handover handover;
+  ASSERT_TRUE(handover.ParseFromString(will_after(0s).handover.value()));
+  EXPECT_EQ(handover.version(), s0().status(now).applied_version);
+}
+
+TEST_F(EstateTest, ThereIsNoHandoverAfterALongSilenceOrAPledge) {
+  EXPECT_EQ(will_after(1s).handover, std::nullopt);
+  cut_off_allocators();
+  while (s0().terms().pledged_until == kLongAgo) run(kStep);
+  EXPECT_EQ(will_after(0s).handover, std::nullopt);
+}
+
+TEST_F(EstateTest, AnOverrideKeepsItsEnd) {
+  s0().set_override(now, {OverrideMode::kEvenShares, 10s});
+  EXPECT_EQ(will_after(4s).override.mode, OverrideMode::kEvenShares);
+  EXPECT_EQ(will_after(4s).override.left, 6s);
+  s0().set_override(now, {});
+  EXPECT_EQ(will_after(0s).override.mode, OverrideMode::kNone);
 }
 
 }  // namespace

@@ -50,6 +50,7 @@ def parse() -> argparse.Namespace:
         parser.error('--region and --sink go together')
     if options.region and (options.minutes or options.zones or options.attached):
         parser.error('--minutes, --zones and --attached start a region of their own')
+    options.attached = options.attached or options.scripted == 'daemons'
     options.zones = options.zones or options.attached or options.scripted == 'zones' or bool(options.minutes)
     options.light = options.light or bool(options.minutes)
     usual = faults.length(script(options)) if script(options) else 120 if options.minutes else 60

@@ -73,6 +73,14 @@ def scripts(servers: int) -> dict[str, list[Episode]]:
             [('write', 'import'), 8.0],
             [('write', 'put'), 0.4, ('kill', 'leader'), HOLD, *START],
         ],
+        'daemons': [
+            [('kill_daemon', 's0')],
+            [('pause_daemon', 's1'), 2.0],
+            [('orphan', 's0'), HOLD, ('start', 's0')],
+            [('kill_daemon', 's1')],
+            [('pause_daemon', 's0'), 2.0],
+            [('kill_daemon', 'routers')],
+        ],
         'zones': [
             [('kill', 'zone-a a0'), HOLD, ('kill', 'a1'), HOLD, *START],
             [('partition', 'zone-b a1'), HOLD, ('pause', 'a2'), HOLD, *RESUME, *HEAL],

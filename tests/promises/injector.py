@@ -90,6 +90,7 @@ class Injector:
         followers = [name for name in self.allocators if name != leader]
         roles = {'leader': [leader], 'followers': followers, 'follower': followers[:1],
                  'servers': self.servers, 'allocators': self.allocators, **self.zones,
+                 'routers': sorted(self.region.attached),
                  'all': sorted(self.down if action == 'start' else self.paused)}
 
         def resolve(names: str) -> list[str]:

@@ -12,6 +12,7 @@ import history
 import members
 import reach
 import service
+import takeovers
 from members import Lane
 from record import BLOCKED, NEVER, UNLIMITED, Change, Flow, Packets, Record, is_ceiling
 from verdict import STARVED, THIN_TRAINS, THIN_TRAINS_LEAST, Verdict
@@ -448,6 +449,16 @@ class Judge:
             for miss in sorted(late, key=lambda miss: miss[0] - miss[1])[:1]:
                 self.report_late('hold', (flow.src, flow.dst), [miss], max(LATE_TIMER, longest - limit))
 
+    def check_takeovers(self) -> None:
+        for lane, begin, end, most in takeovers.stops(self.record, self.packets, self.lanes_of,
+                                                      lambda lane: self.caps(lane, -NEVER, NEVER)):
+            self.verdict.most(f'longest stop in a takeover, of those held to {most} s', end - begin)
+            if end - begin > most:
+                # The stop itself delays the packets in no group, so only the wait for a core can excuse it.
+                self.report_late('takeover', lane, [(begin, end, f'stopped for {end - begin:.3f} s')], -1)
+        for server, at in takeovers.withdrawals(self.record):
+            self.report('takeover', (f's{server}', '/readyz'), at, 'not ready')
+
     def check_order(self) -> None:
         for flow, packets in zip(self.record.flows, self.packets):
             latest, early = [0.0] * self.record.servers, []
@@ -500,6 +511,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
         checks.check_roster()
         checks.check_quorum()
         checks.check_uncapped()
+        checks.check_takeovers()
         for server, at, text in service.wrong_readiness(record, checks.timeline):
             checks.report_late('readiness', (f's{server}', '/readyz'), [(at - 1, at, text)])
         if record.one_host:
@@ -508,6 +520,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
             checks.verdict.add(verdict)
     for promise, findings in (('linearizable', history.not_linearizable(record)),
                               ('saved changes', history.lost_changes(record)),
+                              ('takeover', takeovers.gaps(record)),
                               ('events', history.wrong_events(record)),
                               ('changes go on', service.refusals(record, checks.timeline)),
                               ('status', service.wrong_status(record, checks.timeline, checks.first_packet)),

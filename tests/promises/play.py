@@ -24,6 +24,7 @@ def script(options: argparse.Namespace) -> list[faults.Episode]:
         return faults.rolling(options.servers)
     return [episode for part, episodes in faults.scripts(options.servers).items()
             if options.scripted in (part, 'all') and (options.zones or part != 'zones')
+            and (options.attached or part != 'daemons')
             for episode in episodes]
 
 

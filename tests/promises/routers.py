@@ -6,15 +6,20 @@ Each node has a network namespace, and the checker's own routes between them. Th
 """
 
 import argparse
+import contextlib
 import json
+import os
 import shutil
 import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import takeovers
 import traffic
 from admin import Client
 from record import Flow
@@ -22,6 +27,7 @@ from region import ALLOCATORS, OwnRegion
 from workload import MIRROR, OUTSIDE, OUTSIDE6
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / 'network'))
+from attached_router import kill_with_children, processes_at  # noqa: E402
 from network import enter_own_namespaces, eventually, made_on, run, words_for  # noqa: E402
 
 KINDS = ['tcx', 'xdp', 'relay']
@@ -66,6 +72,8 @@ class RoutedRegion(OwnRegion):
         self.start(list(self.subnets))
         client = Client(self.description, 'start', time.time() + 60)
         eventually(lambda: client.call('GET', '/v1/status')[1].get('healthy'))
+        if not options.upgrade_from:
+            eventually(lambda: all(processes_at(self.port(node, HEALTH))[1] for node in self.attached), 120)
 
     def lay_links(self) -> None:
         shell(None, 'sysctl -w net.ipv4.ip_forward=1',
@@ -150,12 +158,17 @@ class RoutedRegion(OwnRegion):
 
     def fault(self, action: str, nodes: list[str], value: str) -> None:
         running = [self.processes[node] for node in nodes]
-        signals = {'stop': [signal.SIGTERM, signal.SIGINT], 'resume': [signal.SIGCONT],
-                   **dict.fromkeys(('pause', 'save_disk'), [signal.SIGSTOP]),
-                   **dict.fromkeys(('kill', 'wipe', 'rewind'), [signal.SIGKILL])}
-        for number in signals.get(action, []):
-            for process in running:
-                process.send_signal(number)
+        for node, process in zip(nodes, running):
+            if action == 'stop':
+                process.send_signal(signal.SIGTERM)
+                process.send_signal(signal.SIGINT)
+            if action in ('pause', 'save_disk', 'resume') and process.poll() is None:
+                os.killpg(process.pid, signal.SIGCONT if action == 'resume' else signal.SIGSTOP)
+            if action in takeovers.ACTIONS:
+                self.strike_daemon(action, node)
+        if action in ('kill', 'wipe', 'rewind'):
+            with ThreadPoolExecutor(len(running)) as killers:
+                list(killers.map(kill_with_children, running))
         if action == 'take_over':
             self.start(nodes)
         if action in ('stop', 'kill', 'wipe', 'rewind', 'take_over'):
@@ -173,6 +186,19 @@ class RoutedRegion(OwnRegion):
             self.cut(value.split(), nodes)
         if action == 'heal':
             run('nft flush chain ip faults cuts')
+
+    def strike_daemon(self, action: str, node: str) -> None:
+        """An orphan loses its main process too, so nothing starts another."""
+        def wake() -> None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(daemon, signal.SIGCONT)
+        daemon, standby = processes_at(self.port(node, HEALTH))
+        if not standby:
+            raise OSError(f'{node} has no standby')
+        if action == 'orphan':
+            self.processes[node].kill()
+        os.kill(daemon, signal.SIGSTOP if action == 'pause_daemon' else signal.SIGKILL)
+        threading.Timer(2, wake).start()
 
     def change_disks(self, action: str, nodes: list[str]) -> None:
         for node in nodes:

@@ -42,6 +42,21 @@ class Doctored(unittest.TestCase):
         self.assertEqual(set(verdict.broken), promises, dict(verdict.broken))
         return verdict.exit_code()
 
+    def test_takeover_that_stops_a_full_cap_for_too_long_or_leaves_a_gap(self) -> None:
+        self.record.faults = [Fault(4, 4.001, 'kill_daemon', ['s0'])]
+        self.expect(set(), lambda at, server: 0 if server == 0 and 4 < at < 4.15 else 0.98)
+        self.expect({'takeover'}, lambda at, server: 0 if server == 0 and 4 < at < 4.25 else 0.98)
+        self.record.bills = [{'s0': 1}]
+        self.expect({'takeover', 'bills'})
+
+    def test_takeover_that_holds_a_cap_with_room_or_withdraws_a_route(self) -> None:
+        self.record.changes[0].cap = 5 * CAP
+        self.record.faults = [Fault(4, 4.001, 'pause_daemon', ['s0'])]
+        self.expect(set(), lambda *_: 2, lambda at: max(1e-4, 4.015 - at if at > 4 else 0))
+        self.expect({'takeover'}, lambda *_: 2, lambda at: max(1e-4, 4.03 - at if at > 4 else 0))
+        self.record.probes = [(4.01, 4.011, 0, False)]
+        self.expect({'takeover'}, lambda *_: 2)
+
     def test_raise_that_never_binds_under_a_demand_of_two_thirds(self) -> None:
         self.record.changes.append(Change(3.9, 4, 'g', 3 * CAP, 'strict'))
         self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 2)

@@ -32,7 +32,8 @@ def side_by_side(commands: list[tuple[str, list[str]]]) -> list[tuple[int, str]]
 
 
 def run(options: argparse.Namespace) -> int:
-    parts = {part: ['--scripted', part] for part in faults.scripts(3)}
+    parts = {part: ['--scripted', part] for part in faults.scripts(3)
+             if options.attached or part != 'daemons'}
     parts['random'] = ['--seconds', str(RANDOM_SECONDS)]
     if options.upgrade_from:
         parts['upgrade'] = ['--upgrade-from', options.upgrade_from]

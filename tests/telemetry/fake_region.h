@@ -78,6 +78,7 @@ class FakeRegion {
 
   [[nodiscard]] bool is_up(NodeId id) const { return nodes_.at(id).hub || nodes_.at(id).recorder; }
   [[nodiscard]] Hub& hub(std::uint16_t replica) { return *nodes_.at(allocator_id(replica)).hub; }
+  [[nodiscard]] Recorder& recorder(NodeId server) { return *nodes_.at(server).recorder; }
   [[nodiscard]] Instant time_at(NodeId id) const { return local(nodes_.at(id)); }
   [[nodiscard]] Second clock_of(NodeId id);
   [[nodiscard]] bool knows_time(NodeId server) { return nodes_.at(server).recorder->clock().is_set(); }

@@ -297,6 +297,7 @@ Gate& GateTable::create(Instant now, CapId cap) {
   ++gate_count_;
   Gate& gate = *state.gates.emplace_back(std::make_unique<Gate>(cap, shard, idle));
   by_cap_[cap] = &gate;
+  if (debts_) gate.allowance.keep_note(now, debts_->open(cap));
   if (gate.is_blocked()) gate.lane.cause = drop_cause(gate, false);
   retune(now, gate);
   return gate;
@@ -350,6 +351,7 @@ void GateTable::close(ShardState& shard, std::size_t place) {
   Gate& gate = *shard.gates[place];
   take_usage(gate, parked_);
   by_cap_[gate.cap] = nullptr;
+  if (debts_) debts_->close(*gate.allowance.note());
   shard.gates[place] = std::move(shard.gates.back());
   shard.gates.pop_back();
   --gate_count_;

@@ -7,6 +7,7 @@
 #include "base/ring.h"
 #include "base/shard_set.h"
 #include "base/timers.h"
+#include "datapath/debt_book.h"
 #include "datapath/gate.h"
 #include "datapath/queued_caps.h"
 
@@ -23,6 +24,9 @@ class GateTable {
   // It is told of every change from then on.
   void attach(Lanes& lanes) { lanes_ = &lanes; }
   void use(const MinimumTable& minimums) { address_room_.minimums = &minimums; }
+
+  // Call it before any gate is opened.
+  void keep_debts_in(DebtPages& pages) { debts_.emplace(pages); }
 
   // ---- From the configuration and the lease
 
@@ -215,6 +219,7 @@ class GateTable {
   bool paths_changed_ = false;
 
   Lanes* lanes_ = nullptr;
+  std::optional<DebtBook> debts_;
   QueuedCaps queued_;
   KeptBack kept_back_;
   Timers<CapId> silences_;

@@ -185,6 +185,8 @@ void TokenClient::note_use(const HeldPacket& packet) {
     if (ask == nullptr) continue;
     ask->used = true;
     spent_.debts.emplace_back(path.gates[i], ask->debt);
+    if (DebtNote* const note = path[i].allowance.note())
+      note->tokens_paid_by = std::max(note->tokens_paid_by.load(), ask->token.until + ask->debt);
   }
 }
 

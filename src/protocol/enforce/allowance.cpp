@@ -70,6 +70,7 @@ Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   if (share > meter_.share() && is_lent_slowly()) take_back(now);
   if (share > meter_.share()) meter_.raise(now, share, since, ladder.held_until(state_, share));
   if (share >= meter_.share()) {
+    write_note(now);
     widen(now);
     return kLongAgo;
   }
@@ -80,7 +81,21 @@ Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
   cutting_ = true;
   if (buckets != nullptr) buckets->conclude(now);
   date_cuts();
+  write_note(now);
   return cutting_ ? kLongAgo : *meter_.cuts_free_from();
+}
+
+// The meter cannot yet say when a part that is being cut is free, so nothing in the note falls until it can.
+void Allowance::write_note(Instant now) const {
+  if (note_ == nullptr) return;
+  const auto write = [this]<typename Value>(std::atomic<Value>& field, Value value) {
+    field.store(cutting_ ? std::max(value, field.load()) : value, std::memory_order_release);
+  };
+  if (is_lent()) write(note_->is_lent, true);
+  write(note_->share, std::min(kWholeCap, meter_.share() + owed(now)));
+  write(note_->paid_by, std::max({meter_.paid_until(), meter_.raised_at(), owed_until_}));
+  write(note_->open, meter_.reserved_time());
+  write(note_->is_lent, is_lent());
 }
 
 void Allowance::date_cuts() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "enforce/buckets.h"
+#include "enforce/debt_note.h"
 #include "enforce/ladder.h"
 #include "enforce/meter.h"
 
@@ -44,6 +45,13 @@ class Allowance {
     owed_ = owed;
     owed_until_ = owed_unseen_until_ = until;
   }
+
+  // From now on it keeps that up to date.
+  void keep_note(Instant now, DebtNote& note) {
+    note_ = &note;
+    write_note(now);
+  }
+  [[nodiscard]] DebtNote* note() const { return note_; }
 
   // Whether another thread may still be sending on what was given up. Then owed_until() is not known yet.
   [[nodiscard]] bool is_cutting() const { return cutting_; }
@@ -101,6 +109,7 @@ class Allowance {
   void recall(Instant now, const Loan& loan, Area open, bool closes);
   void conclude(const Buckets::Pending& recall, Instant left_by);
   void date_cuts();
+  void write_note(Instant now) const;
   [[nodiscard]] Instant unless_cutting(Instant now, Instant time) const {
     return cutting_ ? std::max(time, now + kWindow) : time;
   }
@@ -130,6 +139,7 @@ class Allowance {
   } postponed_;
 
   Loan loan_;
+  DebtNote* note_ = nullptr;
   Share small_share_ = 0;       // The most that outlasts a short lease.
   std::uint32_t payments_ = 0;  // In flights.
   std::uint32_t covers_ = 0;    // Of recalls that are not complete.

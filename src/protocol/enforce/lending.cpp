@@ -35,6 +35,7 @@ bool Allowance::try_lend(Instant now, Buckets& buckets, CapId cap, Duration dept
            .share = share,
            .inherited = payments_ == 0 ? 0ns : inherited + 1ns,
            .inherited_payments = payments_};
+  write_note(now);
   loan_.generation =
       buckets[cap].open(tariff(share, depth), depth, now + depth - std::min(room, depth), loan_.inherited);
   return true;
@@ -53,6 +54,7 @@ void Allowance::take_back(Instant now) {
   postponed_.earliest = std::max(postponed_.earliest, loan_.bucket().paid_until());
   const Loan loan = std::exchange(loan_, {});
   if (open > 0ns) recall(now, loan, area(loan.share, open), true);
+  write_note(now);
 }
 
 void Allowance::widen(Instant now) {
@@ -90,6 +92,7 @@ void Allowance::conclude(const Buckets::Pending& recall, Instant left_by) {
                    left_by + (same_bucket ? loan_.bucket().backlog(left_by) : recall.longest_backlog));
   }
   date_cuts();
+  write_note(left_by);
 }
 
 std::optional<Allowance::Payment> Allowance::try_pay(Instant now, std::uint32_t length, Instant held_until) {
@@ -110,6 +113,7 @@ std::optional<Allowance::Payment> Allowance::try_pay(Instant now, std::uint32_t 
     payment.reservation = *reservation;
   }
   ++payments_;
+  write_note(now);
   return payment;
 }
 
@@ -133,6 +137,7 @@ void Allowance::settle(const Payment& payment, Instant left_by) {
     meter_.uncover(payment.reservation, left_by + bucket.backlog(left_by));
   }
   date_cuts();
+  write_note(left_by);
 }
 
 }  // namespace tidegate

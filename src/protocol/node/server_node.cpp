@@ -58,6 +58,7 @@ std::vector<std::string> ServerNode::problems(Instant now) const {
 
 void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
+  parts.note_standing(now);
   if (parts.threaded) parts.coordinator.land(now);
   switch (message.body_case()) {
     case wire::Envelope::kLease:
@@ -83,6 +84,7 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
       parts.apply_config(now);
       break;
     case wire::Envelope::kConsensus:
+      if (!parts.owns_disk) break;
       if (parts.lease.has_written_record()) parts.witness.forget_earlier_release();
       parts.witness.receive(now, from, message.consensus());
       break;
@@ -96,6 +98,8 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
 
 void ServerNode::tick(Instant now) {
   Parts& parts = *parts_;
+  parts.note_standing(now);
+  if (parts.options.estate != nullptr) parts.options.estate->is_ready = ready(now);
   if (parts.threaded && !parts.in_doubt) serve_workers(now);
   parts.open_rested_slots(now);
   if (now >= parts.lease_deadline()) {
@@ -182,6 +186,11 @@ void ServerNode::set_can_store(bool can_store) { parts_->can_store = can_store; 
 
 void ServerNode::set_override(Instant now, const Override& override) {
   parts_->lease.set_override(now, override);
+  if (Estate* const estate = parts_->options.estate) {
+    estate->override_until = kLongAgo;
+    estate->override_mode = override.mode;
+    estate->override_until = now + override.left;
+  }
   parts_->share_lease_terms(now);
   parts_->post_bulletin(now);
 }
@@ -214,6 +223,7 @@ Instant ServerNode::withdrawn_at(Instant now) const {
 
 void ServerNode::leave(Instant now) {
   if (std::exchange(parts_->leaving, true)) return;
+  parts_->note_standing(now);
   parts_->witness.leave(region());
   parts_->lease.stop_renewing();
   parts_->slices.leave(now);
@@ -245,6 +255,12 @@ void ServerNode::inherit(Instant now, const std::string& handover, Duration age)
 }
 
 void ServerNode::take_over(Instant now) { parts_->take_over(now); }
+
+void ServerNode::hear_of(Instant now, NodeId holder, std::uint64_t version) {
+  parts_->feed.heard_of(now, holder, version);
+}
+
+void ServerNode::own_disk() { parts_->own_disk(); }
 
 const Region& ServerNode::region() const { return parts_->feed.region(); }
 
@@ -289,6 +305,8 @@ Instant ServerNode::current_until() const { return parts_->current_until(); }
 const AddressTable& ServerNode::addresses() const { return parts_->feed.addresses(); }
 
 const Policer& ServerNode::policer() const { return parts_->policer; }
+
+const Bucket& ServerNode::bucket(CapId cap) const { return parts_->coordinator.lanes().buckets()[cap]; }
 
 void ServerNode::collect_usage(Instant now, std::vector<Usage>& usage) {
   parts_->coordinator.collect_usage(now, usage);

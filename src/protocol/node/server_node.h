@@ -22,9 +22,11 @@
 namespace tidegate {
 
 class AddressTable;
+class Bucket;
 class KernelPath;
 class Policer;
 class Worker;
+struct Estate;
 struct PacketHeader;
 
 struct ServerOptions {
@@ -41,6 +43,7 @@ struct ServerOptions {
   std::size_t workers = 0;       // On threads of their own. With none, the node's thread polices.
   bool never_hold = false;       // See tidegate_options, for `workers` too.
   KernelPath* kernel = nullptr;  // For an attached server, which needs a worker. Must outlive the node.
+  Estate* estate = nullptr;      // For a server that another process may take over at any moment. Likewise.
   ShardMap shards;
 };
 
@@ -102,7 +105,7 @@ class ServerNode {
   // A part of a long message came at that time, and the rest is on its way.
   void note_message_arriving(Instant at);
 
-  // The operator's switch. It lasts no longer than the process.
+  // The operator's switch. It ends with the process, unless the next one reads its estate.
   void set_override(Instant now, const Override& override);
 
   // See LeaseClient::judge_clock(). Like a reminder, it may come in the middle of a batch.
@@ -129,8 +132,15 @@ class ServerNode {
   void inherit(Instant now, const std::string& handover, Duration age);
 
   // A node may be made while the server's last process still runs, to load its table, if it sends and gets
-  // only the feed's messages. Call this when that process has ended. It starts anew in all but the table.
+  // only the feed's messages. Call this when that process runs no more. It starts anew in all but the table.
   void take_over(Instant now);
+
+  // Until then, it hears of newer versions only by this.
+  void hear_of(Instant now, NodeId holder, std::uint64_t version);
+
+  // Call it with take_over() or later, once that process's last write has ended and is synced. Until then the
+  // node is no witness.
+  void own_disk();
 
   // Has no servers and no replicas before the first configuration. The count rises whenever it changes,
   // or introduced() does.
@@ -145,6 +155,7 @@ class ServerNode {
   [[nodiscard]] Instant current_until() const;  // From then on it is out of date, and withholds raises.
   [[nodiscard]] const AddressTable& addresses() const;
   [[nodiscard]] const Policer& policer() const;
+  [[nodiscard]] const Bucket& bucket(CapId cap) const;
 
   // Appends each cap's traffic since the last call.
   void collect_usage(Instant now, std::vector<Usage>& usage);

@@ -6,6 +6,7 @@
 #include "consensus/old_disks/witness.h"
 #include "lease/server/client.h"
 #include "lease/timing.h"
+#include "node/estate.h"
 #include "node/handover.h"
 #include "node/region_filter.h"
 #include "node/server_node.h"
@@ -45,6 +46,7 @@ class ServerNode::Parts {
         threaded(options.workers > 0),
         started(now) {
     policer.gates().use(feed.minimums());
+    if (options.estate != nullptr) policer.gates().keep_debts_in(options.estate->debts);
     feed.add_to_copies(std::bind_front(&Parts::lend_withheld, this));
     start_lease(now);
   }
@@ -158,12 +160,24 @@ class ServerNode::Parts {
     }
     if (applied_version == 0 && feed.was_load_slow()) lease.doubt_table(now);
     version_before = std::exchange(applied_version, feed.version());
+    note_standing(now);
     lease.set_version(now, applied_version, feed.staging_versions());
     release_raises(now);
     take_up_inheritance(now);
   }
 
   [[nodiscard]] TableInForce table_in_force() const { return {filter.region(), applied_version}; }
+
+  // It must come before each step of the lease client, which may pledge, waive or name a version.
+  void note_standing(Instant now) {
+    Estate* const estate = options.estate;
+    if (estate == nullptr) return;
+    estate->region.store(filter.region(), std::memory_order_release);
+    estate->version.store(applied_version, std::memory_order_release);
+    estate->can_hand_over.store(!leaving && applied_version != 0 && lease.can_be_cut_short(now),
+                                std::memory_order_release);
+    estate->noted_at.store(now, std::memory_order_release);
+  }
 
   void take_up_inheritance(Instant now) {
     if (lease.terms().lease == 0 && inheritance.try_take_up(now, table_in_force(), policer.gates()))
@@ -172,17 +186,25 @@ class ServerNode::Parts {
 
   [[nodiscard]] Instant lease_deadline() const { return has_handed_over ? kNever : lease.next_deadline(); }
 
-  // These two have read the disk, and have timed their waits, while the last process could still change that
-  // and make promises. Nothing points into them, so they can be made anew in place.
-  void take_over(Instant now) {
+  // The witness and the lease client have read the disk, and have timed their waits, while the last process
+  // could still change that and make promises. Nothing points into them, so they can be made anew in place.
+  void own_disk() {
     std::destroy_at(&witness);
     std::construct_at(&witness, options.seed, options.disk, outbox);
+    owns_disk = true;
+  }
+
+  void take_over(Instant now) {
+    owns_disk = false;
     std::destroy_at(&lease);
     std::construct_at(&lease, now, id, options.seed, options.disk, outbox);
     lease.own_disk();
     started = now;
     start_lease(now);
+    share_lease_terms(now);
     if (applied_version == 0) return;
+    raises.review(now, *this, WithheldRaises::Table::kCurrent);  // The last process's record is newer.
+    resume_withheld(now);
     lease.set_region(feed.region());
     lease.doubt_table(now);
     lease.set_version(now, applied_version);
@@ -202,6 +224,7 @@ class ServerNode::Parts {
     if (threaded) coordinator.land(now);
     filter.forget_table();
     applied_version = 0;
+    note_standing(now);
     lease.start_over(now);
     share_lease_terms(now);
     post_bulletin(now);
@@ -295,6 +318,7 @@ class ServerNode::Parts {
   std::uint64_t region_changes = 0;
   bool region_changed = false;  // Since `applied_version`.
   LeaseTerms shared_terms;
+  bool owns_disk = true;
   bool leaving = false;
   Instant last_batches_due = kNever;  // After that, a worker that is stuck in one leaves a gap in the bills.
   bool has_handed_over = false;       // The next process would not know of a later pledge.

@@ -223,7 +223,8 @@ void Recorder::resume(Instant now) {
   resumed_ = true;
   std::ignore = clock_.take_leap();  // Nothing has been filed yet.
   if (pending_samples_->has_lost_some()) note_lost_samples();
-  const Second from = clock_.second_at(std::min(pending_samples_->from(), now));
+  const Second from =
+      try_continue_last_run() ? inherited_until_ : clock_.second_at(std::min(pending_samples_->from(), now));
   // It could file nothing until the clock got there.
   if (statements_.until() > clock_.second_at(now) + kMostRecordedAhead) drop_records_from(from);
   statements_.resume(std::max(from, statements_.until()));
@@ -235,6 +236,21 @@ void Recorder::resume(Instant now) {
   save(/*durably=*/false);
   for (PendingSamples::Held& held : pending_samples_->take()) file(held.taken, std::move(held.sample));
   start_urging(now);
+}
+
+// The last process may have ended between filing its last sample and saying so.
+bool Recorder::try_continue_last_run() {
+  const Second known = leftover_.recorded_until;
+  const bool has_last_sample = leftover_.last_sample && inherited_until_ == known + 1 &&
+                               clock_.second_at(leftover_.since) <= inherited_until_;
+  if (known == 0 || (inherited_until_ != known && !has_last_sample) || !origin_.is_at_home() ||
+      pending_samples_->has_lost_some())
+    return false;
+  Leftover leftover = std::exchange(leftover_, {});
+  carry_over({.lines = std::move(leftover.lines)});
+  if (leftover.last_sample && !has_last_sample) carry_over({.lines = *std::move(leftover.last_sample)});
+  statements_.forgive_crash();
+  return true;
 }
 
 void Recorder::drop_records_from(Second second) {

@@ -53,11 +53,21 @@ class Recorder {
     Instant since = kLongAgo;
     std::vector<Line> lines;
     bool is_whole_run = false;  // It took no sample, and `since` is its start.
+
+    // If set, a log that ends there lacks nothing but those lines, and these if there are any.
+    Second recorded_until = 0;
+    std::optional<std::vector<Line>> last_sample;
   };
 
-  // Bills it to the second of the crash, if the log ends at that sample. A whole run goes to its first
-  // second. That second stays a gap.
+  // If that is known to be all that the log lacks, this process goes on with the last one's record as if it
+  // had never ended. Otherwise it bills it to the second of the crash, if the log ends at that sample. A
+  // whole run goes to its first second. That second stays a gap.
   void take_leftover(Leftover leftover) { leftover_ = std::move(leftover); }
+
+  // Where the log ends, or 0 unless the next process would find all that this one has been given.
+  [[nodiscard]] Second filed_until() const {
+    return resumed_ && !carried_ && !owes_remainder_ && statements_.is_all_in_log() ? statements_.until() : 0;
+  }
 
   // Whether there is no point in waiting after a planned stop: a majority has booked it, or it knows of none.
   [[nodiscard]] bool may_exit() const;
@@ -69,6 +79,7 @@ class Recorder {
  private:
   [[nodiscard]] Instant resumes_at() const;
   void resume(Instant now);
+  [[nodiscard]] bool try_continue_last_run();
   void check_origin(Instant now, NodeId replica, const wire::Question::Statements& question);
   void follow_origin();
   void forget_last_region();

@@ -7,8 +7,6 @@
 namespace tidegate {
 namespace {
 
-constexpr Duration kKeyCheckInterval = 500ms;
-
 absl::StatusOr<Endpoint> control_address(const RegionFile& file, NodeId node) {
   if (node.role == Role::kServer) {
     TIDEGATE_ASSIGN(const RegionFile::Server server, file.server(node));
@@ -32,16 +30,25 @@ void set_addresses(Transport& transport, Moves& moves, const std::vector<Entry>&
 
 }  // namespace
 
-absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
-                                              const Faults* faults, Transport::Receiver receiver) {
-  http::WatchedFile<Keyring> key_file(std::bind_front(&Keyring::load, file.key_file), file.key_file);
+absl::StatusOr<ControlPort::KeyFile> ControlPort::open_keys(const RegionFile& file) {
+  KeyFile key_file(std::bind_front(&Keyring::load, file.key_file), file.key_file);
   TIDEGATE_TRY(key_file.status());
+  return key_file;
+}
+
+absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile& file, NodeId self,
+                                              const Faults* faults, Transport::Receiver receiver,
+                                              std::optional<KeyFile> key_file, Transport::Sockets sockets) {
+  if (!key_file) {
+    TIDEGATE_ASSIGN(key_file, open_keys(file));
+  }
   TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
   TIDEGATE_ASSIGN(std::unique_ptr<Transport> transport,
-                  Transport::open(loop, {self, listen, key_file.contents(), port_use(faults), faults},
-                                  std::move(receiver)));
+                  Transport::open(loop, {self, listen, key_file->contents(), port_use(faults), faults},
+                                  std::move(receiver), std::move(sockets)));
 
-  ControlPort port(loop, std::move(transport), std::move(key_file), Moves(file.directory_of(self) / "moves"));
+  ControlPort port(loop, std::move(transport), *std::move(key_file),
+                   Moves(file.directory_of(self) / "moves"));
   keep_through_power_cut(file.path);
   port.stated_limits_ = file.stated_limits;
   for (const auto& [node, move] : port.moves_.recalled()) port.transport_->recall_address(node, move.to);

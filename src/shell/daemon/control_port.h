@@ -26,9 +26,17 @@ namespace tidegate {
 // A node's transport, kept in step with the key file and with the addresses in the region's configuration.
 class ControlPort {
  public:
-  // `faults` is null outside a loopback cluster.
+  static constexpr Duration kKeyCheckInterval = 500ms;
+
+  using KeyFile = http::WatchedFile<Keyring>;
+  [[nodiscard]] static absl::StatusOr<KeyFile> open_keys(const RegionFile& file);
+
+  // `faults` is null outside a loopback cluster. A process that takes over has its keys already, and may have
+  // its sockets.
   [[nodiscard]] static absl::StatusOr<ControlPort> open(EventLoop& loop, const RegionFile& file, NodeId self,
-                                                        const Faults* faults, Transport::Receiver receiver);
+                                                        const Faults* faults, Transport::Receiver receiver,
+                                                        std::optional<KeyFile> key_file = {},
+                                                        Transport::Sockets sockets = {});
 
   [[nodiscard]] Transport& transport() const { return *transport_; }
 
@@ -75,8 +83,7 @@ class ControlPort {
   }
 
  private:
-  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport,
-              http::WatchedFile<Keyring> key_file, Moves moves)
+  ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, KeyFile key_file, Moves moves)
       : loop_(&loop),
         transport_(std::move(transport)),
         key_file_(std::move(key_file)),
@@ -94,7 +101,7 @@ class ControlPort {
 
   const EventLoop* loop_;
   std::unique_ptr<Transport> transport_;
-  http::WatchedFile<Keyring> key_file_;
+  KeyFile key_file_;
   Moves moves_;
   std::optional<NameLookups> lookups_;
   std::vector<NodeId> looked_up_;  // Whose address each of its names is.

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "daemon/name_lookups.h"
+#include "daemon/systemd.h"
 #include "net/clock.h"
 #include "net/signals.h"
 
@@ -65,17 +66,25 @@ int keep_in_memory(dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) {
   return 0;
 }
 
+// A process with threads waits some 20 ms each time that its table of descriptors grows.
+void make_room_for_descriptors() {
+  constexpr int kUsualMost = 1000;
+  raise_descriptor_limit();
+  const Fd highest(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kUsualMost));
+}
+
 }  // namespace
 
 Process::Process(EventLoop& loop, NodeId self, Supervisor* supervisor)
     : loop_(loop),
       signals_(open_signals({SIGTERM, SIGINT, SIGHUP})),
       supervisor_(supervisor),
+      next_sign_of_life_(systemd::is_supervising() ? kLongAgo : kNever),
       log_thread_(log_, to_standard_error()) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(to_string(self), log_));
   google::protobuf::SetLogHandler(log_for_protobuf);
   std::signal(SIGPIPE, SIG_IGN);
-  raise_descriptor_limit();
+  make_room_for_descriptors();
   dl_iterate_phdr(keep_in_memory, nullptr);
   loop.watch(signals_, EventLoop::Lane::kUrgent, [this] {
     const int number = take_signal(signals_);
@@ -97,7 +106,7 @@ Process::~Process() {
 
 bool Process::wait_for_own_names(const std::vector<std::string*>& names) {
   const auto wait = [this] {
-    loop_.run_once(local_now() + kResolverPoll);
+    show_life(loop_.run_once(local_now() + kResolverPoll));
     return !stop_requested_;
   };
   std::vector<std::string> asked;
@@ -109,7 +118,14 @@ bool Process::wait_for_own_names(const std::vector<std::string*>& names) {
   return true;
 }
 
+void Process::show_life(Instant now) {
+  if (now < next_sign_of_life_) return;
+  next_sign_of_life_ = now + 1s;
+  systemd::notify("WATCHDOG=1");
+}
+
 void Process::publish(const Gauges& gauges) {
+  if (next_sign_of_life_ != kNever) show_life(local_now());
   if (supervisor_ != nullptr) supervisor_->publish(gauges);
 }
 

@@ -35,7 +35,9 @@ class Process {
     return supervisor_ == nullptr ? nullptr : &supervisor_->faults();
   }
 
-  // Shows the node's gauges to its loopback cluster.
+  // Call one of these in every turn. They feed systemd's watchdog, and the second also shows the node's
+  // gauges to its loopback cluster.
+  void show_life(Instant now);
   void publish(const Gauges& gauges);
 
  private:
@@ -44,6 +46,7 @@ class Process {
   bool stop_requested_ = false;
   bool stop_requested_again_ = false;
   Supervisor* supervisor_;
+  Instant next_sign_of_life_;
   std::shared_ptr<LogQueue> log_ = std::make_shared<LogQueue>();
   LogThread log_thread_;
 };

@@ -1,6 +1,7 @@
 #include "daemon/server_host.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "base/status.h"
 #include "daemon/disk_post.h"
@@ -22,6 +23,9 @@ constexpr Duration kLeavingPoll = 1ms;
 // A loop that is this late has stalled, and the packets that waited would distort a second's rate.
 constexpr Duration kStalledAfter = 50ms;
 
+// A standby takes a control thread that sleeps much longer than this for one that hangs.
+constexpr Duration kLongestWatchedSleep = 10ms;
+
 constexpr Duration kUnreadCountGap = 100ms;
 
 http::Response plain_answer(bool good, std::string_view text) {
@@ -30,33 +34,70 @@ http::Response plain_answer(bool good, std::string_view text) {
 
 }  // namespace
 
-absl::Status ServerHost::start(const RegionFile& file, const Faults* faults) {
+absl::Status ServerHost::start(const RegionFile& file, const Faults* faults, Sockets given) {
+  const bool owns_disk = !given.health;
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self_));
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
-                  ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this)));
+                  ControlPort::open(loop_, file, self_, faults, std::bind_front(&ServerHost::receive, this),
+                                    std::exchange(keys_, std::nullopt), std::move(given.control)));
   outbox_.present = &control_->transport();
-  node_ ? node_->take_over(local_now()) : make_node(file, faults);
+  if (owns_disk) disk_wait_.reset();
+  if (node_) {
+    node_->take_over(local_now());
+    if (owns_disk) node_->own_disk();
+  } else {
+    make_node(file, faults);
+  }
   directory_ = file.directory_of(self_);
   if (const auto handover = store::take_handover(directory_)) inherit(*handover);
   reminders_.emplace(control_->transport(), *node_, has_workers());
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
-  start_monitor(file);
-  TIDEGATE_TRY(open_health_port(entry.health));
+  start_monitor(file, owns_disk);
+  if (given.was_ready) {
+    ready_ = true;
+    last_flush_ = local_now();
+    passes_for_ready_until_ = local_now() + kStuckAfter;
+  }
+  TIDEGATE_TRY(open_health_port(entry.health, given.health));
   if (file.trial) spdlog::warn("the region is on trial: without a lease this server forwards everything");
   spdlog::info("started: control {}, health {}", entry.control, health_->url());
   return absl::OkStatus();
 }
 
-ServerNode& ServerHost::stand_by(const RegionFile& file, Outbox& outbox) {
+// The caller has synced the directory, so the node reads it first, and need not wait for the disk.
+void ServerHost::own_disk() {
+  node_->own_disk();
+  disk_wait_.reset();
+  monitor_->own_disk();
+}
+
+std::vector<int> ServerHost::descriptors() const {
+  std::vector<int> all = control_->transport().descriptors();
+  all.insert(all.begin(), health_->listener());
+  return all;
+}
+
+absl::Status ServerHost::stand_by(const RegionFile& file, Outbox& outbox) {
+  TIDEGATE_ASSIGN(keys_, ControlPort::open_keys(file));
   outbox_.present = &outbox;
+  disk_wait_.emplace();
   make_node(file, /*faults=*/nullptr);
-  return *node_;
+  return absl::OkStatus();
+}
+
+void ServerHost::idle(Instant now) {
+  if (now >= node_->next_deadline()) node_->tick(now);
+  if (now < next_key_check_) return;
+  next_key_check_ = now + ControlPort::kKeyCheckInterval;
+  keys_->take_news();
+  keys_->look(0s);
 }
 
 void ServerHost::make_node(const RegionFile& file, const Faults* faults) {
   disk_ = store::open_server_disk(file.directory_of(self_), self_, file.server(self_)->control,
-                                  disk_post(loop_, faults, self_));
+                                  disk_post(loop_, faults, self_),
+                                  disk_wait_ ? disk_wait_->get_future() : std::future<void>());
   node_.emplace(local_now(),
                 ServerOptions{.id = self_,
                               .seeds = file.seeds_of(self_),
@@ -68,7 +109,8 @@ void ServerHost::make_node(const RegionFile& file, const Faults* faults) {
                               .sample_talkers = true,
                               .workers = options_.workers,
                               .never_hold = options_.never_hold,
-                              .kernel = options_.kernel},
+                              .kernel = options_.kernel,
+                              .estate = options_.estate},
                 outbox_);
 }
 
@@ -78,7 +120,7 @@ NodeVisitor ServerHost::visitor() {
   };
 }
 
-void ServerHost::start_monitor(const RegionFile& file) {
+void ServerHost::start_monitor(const RegionFile& file, bool owns_disk) {
   const auto counters = [this] {
     count_unread(local_now());
     return gauges().counters;
@@ -90,7 +132,9 @@ void ServerHost::start_monitor(const RegionFile& file) {
                                              .outbox = &control_->transport(),
                                              .counters = counters,
                                              .last_stalled = std::bind_front(&ServerHost::last_stalled, this),
-                                             .allocators = file.allocator_ids()},
+                                             .allocators = file.allocator_ids(),
+                                             .recorded = options_.recorded,
+                                             .owns_disk = owns_disk},
                      node_->expected_region());
 }
 
@@ -104,7 +148,7 @@ Instant ServerHost::last_stalled(Instant now) const {
   return due != kLongAgo && now - kStalledAfter > due ? now : stall_ended_;
 }
 
-absl::Status ServerHost::open_health_port(const std::string& address) {
+absl::Status ServerHost::open_health_port(const std::string& address, const Fd& listener) {
   const auto alive = [this] { return local_now() < last_flush_.load() + kStuckAfter; };
   const auto health = [alive](const http::Request&, const http::Reply& reply) {
     reply(alive() ? plain_answer(true, "ok") : plain_answer(false, "stuck"));
@@ -119,13 +163,22 @@ absl::Status ServerHost::open_health_port(const std::string& address) {
   http::Router router;
   router.add({"GET", "/healthz", http::Access::kPublic, health});
   router.add({"GET", "/readyz", http::Access::kPublic, readiness});
+  const auto standby = [this](const http::Request&, const http::Reply& reply) {
+    const pid_t process = standby_;
+    reply(
+        plain_answer(process != 0, fmt::format("process {} serves, and {} stands by", getpid(),
+                                               process == 0 ? "none" : fmt::format("process {}", process))));
+  };
+  if (options_.estate != nullptr) router.add({"GET", "/standbyz", http::Access::kPublic, standby});
   monitor_->add_routes(router);
   add_override_routes(router, keys(), visitor());
 
   // This port takes no token and names no customer, and routers probe it in plain HTTP.
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(address));
-  const http::ServerOptions options{
-      .listen = listen.to_string(), .allow_plain_http = true, .limits = {.connections = 64}};
+  const http::ServerOptions options{.listen = listen.to_string(),
+                                    .listener = listener.get(),
+                                    .allow_plain_http = true,
+                                    .limits = {.connections = 64}};
   TIDEGATE_ASSIGN(health_, http::Server::start_plain(options, std::move(router)));
   return absl::OkStatus();
 }
@@ -149,6 +202,13 @@ void ServerHost::inherit(const store::TakenHandover& handover) {
   handover_taken_at_ = local_now();
 }
 
+// The last process's mark of its run stands for this one too.
+void ServerHost::inherit(const Will& will) {
+  const Instant now = local_now();
+  if (will.override.mode != OverrideMode::kNone) node_->set_override(now, will.override);
+  if (will.handover) node_->inherit(now, *will.handover, 0s);
+}
+
 // Without the mark, a crash would leave no gap in the bills. The full wait is time enough to tell others.
 void ServerHost::take_up_handover() {
   if (!handover_ || !monitor_->has_marked_run()) return;
@@ -169,6 +229,7 @@ Instant ServerHost::flush() {
   deadline_ = next_deadline;
   if (now >= next_unread_count_) count_unread(now);
   node_->set_can_store(monitor_->can_store(now));
+  if (options_.estate != nullptr) deadline_ = std::min(deadline_, now + kLongestWatchedSleep);
   if (leaving_) deadline_ = std::min(deadline_, now + kLeavingPoll);
   if (leaving_ && node_->has_left(now) && !std::exchange(finishing_, true)) {
     // A relay's successor needs its wait, to make its run known before it forwards: see journal/handover.md.
@@ -179,6 +240,8 @@ Instant ServerHost::flush() {
   const std::uint64_t revocations = status_.counters.revocations;
   status_ = node_->status(now);
   if (status_.counters.revocations != revocations) monitor_->note_pause();
+  if (status_.ready) passes_for_ready_until_ = kLongAgo;
+  status_.ready |= now < passes_for_ready_until_;
   if (status_.lease_state != lease_state_ || status_.ready != ready_) {
     spdlog::info("{}, {}", to_string(status_.lease_state), status_.ready ? "ready" : "not ready");
     lease_state_ = status_.lease_state;
@@ -217,6 +280,7 @@ bool ServerHost::has_left() const { return has_left_; }
 void ServerHost::let_go() {
   health_.reset();
   monitor_.reset();
+  disk_wait_.reset();
   disk_.reset();
   control_.reset();
 }

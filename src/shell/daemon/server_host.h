@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <future>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -16,6 +17,7 @@
 #include "http/server.h"
 #include "monitor/monitor.h"
 #include "net/event_loop.h"
+#include "node/estate.h"
 #include "node/server_node.h"
 #include "store/handover_file.h"
 
@@ -31,27 +33,49 @@ class ServerHost {
     std::size_t workers = 0;
     bool never_hold = false;
     KernelPath* kernel = nullptr;
+    Estate* estate = nullptr;
+    std::atomic<RecordMark>* recorded = nullptr;  // As in MonitorHost.
+  };
+
+  // Those of a process that has not stopped in order.
+  struct Sockets {
+    Transport::Sockets control;
+    Fd health;
+    bool was_ready;  // Routers are told no other until this process has had its chance.
   };
 
   ServerHost(NodeId self, Options options)
       : self_(self), options_(options), counters_(std::max<std::size_t>(1, options.workers)) {}
 
-  // `faults` is null outside a loopback cluster.
-  [[nodiscard]] absl::Status start(const RegionFile& file, const Faults* faults);
+  // `faults` is null outside a loopback cluster. With the last process's sockets, it leaves the disk to that
+  // until own_disk().
+  [[nodiscard]] absl::Status start(const RegionFile& file, const Faults* faults, Sockets given = {});
+  void own_disk();
 
-  // May come before start(), while the server's last process still runs. The caller drives the node until
-  // then, as ServerNode::take_over() says, and `outbox` takes its messages.
-  ServerNode& stand_by(const RegionFile& file, Outbox& outbox);
+  // The health port's, and then the control port's.
+  [[nodiscard]] std::vector<int> descriptors() const;
+
+  // May come before start(), while the server's last process still runs. Until then the caller gives the
+  // node its messages, as ServerNode::take_over() says, and calls idle() in every turn. `outbox` takes the
+  // node's.
+  [[nodiscard]] absl::Status stand_by(const RegionFile& file, Outbox& outbox);
+  void idle(Instant now);
 
   // After start(), for a handover that the caller has taken. Otherwise start() looks for one.
   void inherit(const store::TakenHandover& handover);
+  void inherit(const Will& will);
+
+  // For the health port: the process that is ready to take over, or 0.
+  void show_standby(pid_t process) { standby_ = process; }
 
   // The last process's side: it gets each message of the feed, and sends those of its successor.
   void copy_feed_to(std::function<void(NodeId from, const wire::Envelope&)> take) {
     copy_feed_ = std::move(take);
   }
   [[nodiscard]] Outbox& outbox() { return outbox_; }
-  [[nodiscard]] const Keyring& keys() const { return control_->transport().keys(); }
+  [[nodiscard]] const Keyring& keys() const {
+    return control_ ? control_->transport().keys() : keys_->contents();
+  }
 
   // Sleeps until `latest` at most, then serves the sockets and the timers. Afterwards take the node's
   // released packets, unless it has workers, and then call flush().
@@ -82,6 +106,7 @@ class ServerHost {
   void obey(const Process& process);
 
   void leave();
+  [[nodiscard]] bool is_stopping() const { return withdrawing_ || leaving_; }
   [[nodiscard]] bool has_left() const;
 
   // Once it has left: closes its ports and files, as the rest takes long to free. Only destroy it afterwards.
@@ -110,8 +135,8 @@ class ServerHost {
   void take_up_handover();
   void count_unread(Instant now);
   [[nodiscard]] Instant last_stalled(Instant now) const;
-  void start_monitor(const RegionFile& file);
-  absl::Status open_health_port(const std::string& address);
+  void start_monitor(const RegionFile& file, bool owns_disk);
+  absl::Status open_health_port(const std::string& address, const Fd& listener);
   [[nodiscard]] NodeVisitor visitor();
   void receive(Instant now, NodeId from, const wire::Envelope& message);
 
@@ -123,6 +148,8 @@ class ServerHost {
   Instant next_unread_count_ = kLongAgo;
   Instant stall_ended_ = kLongAgo;
   EventLoop loop_;
+  std::optional<ControlPort::KeyFile> keys_;  // While it stands by.
+  Instant next_key_check_ = kLongAgo;
   std::optional<ControlPort> control_;
   OutboxSwitch outbox_;
   std::function<void(NodeId, const wire::Envelope&)> copy_feed_;
@@ -133,9 +160,11 @@ class ServerHost {
   std::optional<BackgroundThread> table_thread_;
   std::optional<BackgroundThread> change_thread_;  // The lease ends if a change takes it a second.
   std::unique_ptr<ServerDisk> disk_;
+  std::optional<std::promise<void>> disk_wait_;  // The disk is this process's once that has ended.
   std::optional<ServerNode> node_;
   ServerStatus status_;
   Instant deadline_ = kLongAgo;
+  Instant passes_for_ready_until_ = kLongAgo;  // After a takeover, so that no route is withdrawn.
   bool leaving_ = false;
   bool finishing_ = false;  // The node has left, and its usage is being handed in.
   bool has_left_ = false;
@@ -148,6 +177,7 @@ class ServerHost {
   std::atomic<bool> withdrawing_ = false;
   std::atomic<bool> has_failed_ = false;  // The node's failure() does not change after this.
   std::atomic<const char*> missed_duty_ = nullptr;
+  std::atomic<pid_t> standby_ = 0;
   std::unique_ptr<http::Server> health_;
 };
 

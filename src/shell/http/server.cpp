@@ -1,5 +1,6 @@
 #include "http/server.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
@@ -65,14 +66,15 @@ class BeastServer final : public Server {
     threads_.clear();
   }
 
-  absl::Status listen(const Endpoint& endpoint, std::string_view scheme) {
+  absl::Status listen(const Endpoint& endpoint, int given, std::string_view scheme) {
     try {
       protocol_ = for_asio(endpoint).protocol();
-      if (const auto error = adopt(acceptor_, ::socket(endpoint.family(), SOCK_STREAM | SOCK_CLOEXEC, 0)))
-        throw boost::system::system_error(error);
+      const int socket = given >= 0 ? ::fcntl(given, F_DUPFD_CLOEXEC, 0)
+                                    : ::socket(endpoint.family(), SOCK_STREAM | SOCK_CLOEXEC, 0);
+      if (const auto error = adopt(acceptor_, socket)) throw boost::system::system_error(error);
       acceptor_.non_blocking(true);
       acceptor_.set_option(tcp::acceptor::reuse_address(true));
-      acceptor_.bind(for_asio(endpoint));
+      if (given < 0) acceptor_.bind(for_asio(endpoint));
       acceptor_.listen();
     } catch (const boost::system::system_error& error) {
       return absl::UnavailableError(
@@ -86,6 +88,7 @@ class BeastServer final : public Server {
   }
 
   [[nodiscard]] std::string url() const override { return url_; }
+  [[nodiscard]] int listener() override { return acceptor_.native_handle(); }
 
  private:
   // What a handler throws, such as std::bad_alloc, ends only its own connection.
@@ -171,8 +174,9 @@ absl::StatusOr<std::unique_ptr<Server>> start_server(ServerOptions options, Rout
                                                      std::string_view scheme, MakeChannel make_channel) {
   TIDEGATE_ASSIGN(const Endpoint endpoint, Endpoint::parse(options.listen));
   options.limits.connections = most_connections(options.limits);
+  const int given = options.listener;
   auto server = std::make_unique<BeastServer>(std::move(options), std::move(router), std::move(make_channel));
-  TIDEGATE_TRY(server->listen(endpoint, scheme));
+  TIDEGATE_TRY(server->listen(endpoint, given, scheme));
   return server;
 }
 

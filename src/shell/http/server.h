@@ -36,6 +36,7 @@ struct ServerLimits {
 
 struct ServerOptions {
   std::string listen = "127.0.0.1:0";  // IP:PORT, or [IPv6]:PORT.
+  int listener = -1;                   // A socket that listens there already. The server takes a copy.
 
   // PEM files. They are read again when they change. Without them the server speaks plain HTTP, which it
   // refuses to do beyond loopback unless `allow_plain_http` is set.
@@ -62,6 +63,7 @@ class Server {
 
   // Such as http://127.0.0.1:40001, with the port that was really bound.
   [[nodiscard]] virtual std::string url() const = 0;
+  [[nodiscard]] virtual int listener() = 0;
 };
 
 }  // namespace tidegate::http

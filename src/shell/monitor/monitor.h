@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +22,24 @@ namespace tidegate {
 
 class AllocatorNode;
 class ServerNode;
+
+// How far a server's usage is on its disk.
+struct alignas(8) RecordMark {
+  std::uint32_t samples = 0;  // Its process's first so many, and no others, if the record ends...
+  std::uint32_t until = 0;    // ...at this second of the region's clock. 0 is no mark.
+};
+
+// The traffic that a process forwarded after its last sample. Only the serials and the forwarded bytes are
+// set.
+struct LeftoverUsage {
+  Instant since;
+  bool is_whole_run = false;  // It had taken none, and started then.
+  std::vector<Usage> usage;   // By group.
+
+  // If set, a record that ends there lacks nothing but that traffic, and `last_sample` if there is one.
+  std::uint32_t recorded_until = 0;
+  std::optional<std::vector<Usage>> last_sample;
+};
 
 // What a monitor needs from the daemon that it runs in.
 template <typename Node>
@@ -45,6 +65,10 @@ struct MonitorHost {
   bool trusts_disk = false;  // The allocator was started with --trust-disk.
 
   std::vector<NodeId> allocators;  // On a server: those of its file, which it knows without a table.
+
+  // On a server that another process may take over. The monitor writes it.
+  std::atomic<RecordMark>* recorded = nullptr;
+  bool owns_disk = true;  // Otherwise it keeps its samples in memory until own_disk().
 };
 
 // Runs a node's telemetry on a thread of its own, so that neither its disk nor its queries can delay a lease.
@@ -91,10 +115,13 @@ class Monitor {
   // meanwhile be closed first.
   virtual void before_packets(Instant /*now*/, ServerNode& /*node*/) {}
 
-  // On a server: the process that crashed before this one forwarded that from `since` on, and never sampled
-  // it. That was its last sample, or its start if it `is_whole_run`.
-  virtual void bill_predecessor(Instant /*since*/, bool /*is_whole_run*/,
-                                const std::vector<Usage>& /*usage*/) {}
+  // On a server, before it owns its disk or at its start.
+  virtual void bill_predecessor(const LeftoverUsage& /*leftover*/) {}
+  virtual void own_disk() {}
+
+  // On a server's node thread: whether the RecordMark has every sample, so that an end now would leave no
+  // gap.
+  [[nodiscard]] virtual bool has_recorded_all() const { return false; }
 
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
   // once the node has left, and keep the node's thread running until `done` is called there. That waits for

@@ -151,9 +151,21 @@ class ServerMonitor final : public Monitor {
       thread_.post([this, seen = *std::move(seen)](Instant) mutable { record_late(seen); });
   }
 
-  void bill_predecessor(Instant since, bool is_whole_run, const std::vector<Usage>& usage) override {
-    thread_.post(
-        [=, this](Instant) { leftover_ = {since, sample_of({.usage = usage}).lines, is_whole_run}; });
+  void bill_predecessor(const LeftoverUsage& leftover) override {
+    thread_.post([leftover, this](Instant) {
+      leftover_ = {leftover.since, sample_of({.usage = leftover.usage}).lines, leftover.is_whole_run,
+                   leftover.recorded_until};
+      if (leftover.last_sample) leftover_->last_sample = sample_of({.usage = *leftover.last_sample}).lines;
+    });
+  }
+
+  void own_disk() override {
+    thread_.post([this](Instant) { owns_disk_ = true; });
+  }
+
+  [[nodiscard]] bool has_recorded_all() const override {
+    const RecordMark mark = thread_.host().recorded->load();
+    return mark.until != 0 && mark.samples == collections_;
   }
 
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
@@ -192,8 +204,11 @@ class ServerMonitor final : public Monitor {
       startup_recorder_ ? recorder->take_over(startup_recorder_->hand_over()) : recorder->note_lost_samples();
       startup_recorder_.reset();
     }
-    if (recorder != nullptr && !leftover_.lines.empty())
-      recorder->take_leftover(std::exchange(leftover_, {}));
+    if (recorder != nullptr && leftover_) recorder->take_leftover(*std::exchange(leftover_, std::nullopt));
+    const telemetry::Second filed =
+        recorder != nullptr && keeper_.can_write(now) ? recorder->filed_until() : 0;
+    if (std::atomic<RecordMark>* const mark = thread_.host().recorded; mark != nullptr && filed != 0)
+      *mark = {static_cast<std::uint32_t>(recorded_), static_cast<std::uint32_t>(filed)};
     const Instant end = recorder != nullptr ? recorder->interval_end(now) : kNever;
     next_sample_ = end != kNever ? recorder->next_sample() : kNever;
     if (interval_end_.exchange(end) > end) alarm_.post([](Instant) {});
@@ -201,7 +216,7 @@ class ServerMonitor final : public Monitor {
 
   Instant turn(Instant now) {
     follow_recorder(now);
-    Instant deadline = keeper_.tick(now);
+    Instant deadline = owns_disk_ ? keeper_.tick(now) : kNever;
     follow_recorder(now);
     if (startup_recorder_) deadline = std::min(deadline, startup_recorder_->tick(now));
     if (!startup_recorder_) can_store_until_ = keeper_.can_write(now) ? local_now() + kStuckAfter : kLongAgo;
@@ -228,7 +243,7 @@ class ServerMonitor final : public Monitor {
   }
 
   Instant exit_once_booked(Instant now) {
-    if (startup_recorder_ && keeper_.is_opening()) return kNever;
+    if (startup_recorder_ && (keeper_.is_opening() || !owns_disk_)) return kNever;
     if (exit_by_ == kNever) exit_by_ = local_now() + kBookingPatience;
     if (keeper_.core() != nullptr)
       exit_by_ = std::max(exit_by_, keeper_.core()->files_by(now) + kBookingPatience);
@@ -375,13 +390,14 @@ class ServerMonitor final : public Monitor {
   MonitorThread<ServerNode> alarm_;
   Keeper<telemetry::Recorder> keeper_;
   std::optional<telemetry::StartupRecorder> startup_recorder_;
-  telemetry::Recorder::Leftover leftover_;  // Until there is a recorder.
+  std::optional<telemetry::Recorder::Leftover> leftover_;  // Until there is a recorder.
   ByteTotals totals_;
   Look last_sampled_{.at = kLongAgo};
   Instant last_look_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
   consensus::RegionId region_id_ = consensus::kUnknownRegion;
   bool node_runs_ = false;
+  bool owns_disk_ = thread_.host().owns_disk;
   bool looking_ = false;
   bool finished_ = false;
   std::uint64_t openings_ = 0;

@@ -35,6 +35,7 @@ class StreamListener {
   // When a part of a frame last came, if the rest is still awaited.
   [[nodiscard]] Instant frame_arriving_at() const { return frame_arriving_at_; }
 
+  [[nodiscard]] const Fd& listener() const { return listener_; }
   [[nodiscard]] bool is_connected(NodeId sender) const { return by_sender_.contains(sender); }
 
  private:

@@ -54,7 +54,12 @@ bool is_urgent(const wire::Envelope& message) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, TransportOptions options,
-                                                           Receiver receiver) {
+                                                           Receiver receiver, Sockets given) {
+  if (given.listener) {
+    return std::make_unique<Transport>(loop, std::move(options), std::move(receiver),
+                                       std::move(given.datagrams), std::move(given.priority),
+                                       std::move(given.listener));
+  }
   absl::StatusOr<Fd> listener = listen_tcp(options.listen);
   if (!listener.ok()) return listener.status();
   const bool is_server = options.self.role == Role::kServer;
@@ -95,6 +100,12 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
 Transport::~Transport() {
   loop_.forget(socket_);
   if (priority_) loop_.forget(priority_);
+}
+
+std::vector<int> Transport::descriptors() const {
+  std::vector all{stream_listener_->listener().get(), socket_.get()};
+  if (priority_) all.push_back(priority_.get());
+  return all;
 }
 
 // Where the kernel cannot steer datagrams, a branch only sends, from a port of its own.

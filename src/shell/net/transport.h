@@ -76,9 +76,16 @@ class Transport final : public Outbox {
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
   using Stamper = std::function<void(wire::Envelope& stamp)>;
 
+  struct Sockets {
+    Fd listener;
+    Fd datagrams;
+    Fd priority;  // There may be none.
+  };
+
+  // It binds its port, unless it is given the sockets of the node's last process.
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
-                                                                       Receiver receiver);
+                                                                       Receiver receiver, Sockets given = {});
   Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd priority,
             Fd listener);
   ~Transport() override;
@@ -125,6 +132,9 @@ class Transport final : public Outbox {
   [[nodiscard]] bool has_reminders() const { return has_priority_input(); }
   void read_reminders() { read_priority(); }
   [[nodiscard]] const Fd& reminder_socket() const { return priority_; }
+
+  // A trunk's, in the order of the Sockets.
+  [[nodiscard]] std::vector<int> descriptors() const;
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] Instant frame_arriving_at() const {

@@ -52,12 +52,14 @@ void take_room(const fs::path& record) {
 // A file is sealed as a snapshot is, round the server's name and the record.
 class RecordFiles final : public ServerDisk {
  public:
-  RecordFiles(fs::path directory, NodeId self, const std::string& address, Post post)
+  RecordFiles(fs::path directory, NodeId self, const std::string& address, Post post,
+              std::shared_future<void> is_ours)
       : directory_(std::move(directory)),
         label_(to_string(self) + "\n"),
         memory_(self, address),
         copy_("record-" + to_string(self) + "-" + address),
-        post_(std::move(post)) {}
+        post_(std::move(post)),
+        is_ours_(std::move(is_ours)) {}
 
   std::string read(const std::string& name) override {
     writers_.try_emplace(name);
@@ -72,6 +74,7 @@ class RecordFiles final : public ServerDisk {
   void write(const std::string& name, std::string bytes, Done done) override {
     Writer& writer = writers_[name];
     boost::asio::post(writer.thread, [this, &writer, name, bytes = std::move(bytes), done = std::move(done)] {
+      if (is_ours_.valid()) is_ours_.wait();
       take_room(path_of(name));
       absl::Status status = writer.is_synced ? absl::OkStatus() : sync_directory(directory_);
       if (status.ok()) status = swap_in(path_of(name), consensus::seal_snapshot({}, label_ + bytes));
@@ -109,7 +112,8 @@ class RecordFiles final : public ServerDisk {
   [[nodiscard]] absl::StatusOr<std::string> load(const fs::path& path) const {
     TIDEGATE_ASSIGN(const std::string bytes, read_small_file(path));
     // The last process may have died between renaming the file and syncing its name.
-    TIDEGATE_TRY(sync_directory(directory_));
+    if (!is_ours_.valid() || is_ours_.wait_for(0s) == std::future_status::ready)
+      TIDEGATE_TRY(sync_directory(directory_));
     TIDEGATE_ASSIGN(const consensus::OpenedSnapshot opened, consensus::open_snapshot(bytes));
     if (!opened.state.starts_with(label_)) return absl::FailedPreconditionError("it is another server's");
     return std::string(opened.state.substr(label_.size()));
@@ -120,6 +124,7 @@ class RecordFiles final : public ServerDisk {
   SharedNumber memory_;
   SharedFile copy_;
   Post post_;
+  std::shared_future<void> is_ours_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
   std::map<std::string, Writer> writers_;  // Last, so that the threads are joined first.
 };
@@ -127,9 +132,10 @@ class RecordFiles final : public ServerDisk {
 }  // namespace
 
 std::unique_ptr<ServerDisk> open_server_disk(fs::path directory, NodeId self, const std::string& address,
-                                             Post post) {
+                                             Post post, std::shared_future<void> is_ours) {
   sync_contents(directory, /*vital=*/{}).IgnoreError();
-  return std::make_unique<RecordFiles>(std::move(directory), self, address, std::move(post));
+  return std::make_unique<RecordFiles>(std::move(directory), self, address, std::move(post),
+                                       std::move(is_ours));
 }
 
 }  // namespace tidegate::store

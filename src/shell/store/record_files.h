@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <string>
 
@@ -14,7 +15,11 @@ namespace tidegate::store {
 // of its own. Destroying the disk waits for a write that has begun, and drops one that has not. A server
 // forwards whatever the state of its disk, so trouble is logged and is never fatal. Its control `address`
 // names what it keeps in the machine's memory.
+//
+// The server's last process may be writing until `is_ours` is ready. Writes wait for that, and reads before
+// it do not wait for the disk, and may give what is not synced.
 [[nodiscard]] std::unique_ptr<ServerDisk> open_server_disk(std::filesystem::path directory, NodeId self,
-                                                           const std::string& address, Post post);
+                                                           const std::string& address, Post post,
+                                                           std::shared_future<void> is_ours = {});
 
 }  // namespace tidegate::store

@@ -80,6 +80,11 @@ class LeaseClient {
     return now < terms().lease_until && now >= std::max(terms().pledged_until, renewer_.waivers_end());
   }
 
+  // The same if this process is killed, when the next cannot wait to see what becomes of a write.
+  [[nodiscard]] bool can_be_cut_short(Instant now) const {
+    return can_hand_over(now) && !context_.outage_on_disk;
+  }
+
   // For that next process.
   void end_start_wait(Instant now) { renewer_.end_start_wait(now); }
 

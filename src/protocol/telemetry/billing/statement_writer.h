@@ -32,6 +32,12 @@ class StatementWriter {
   // Before resume(): this process has forwarded bytes that will not be added, so its start is a gap too.
   void note_loss() { crashed_ = true; }
 
+  // Before resume(): the last process has left nothing that this one will not add, so its end is no gap.
+  void forgive_crash() { crashed_ = false; }
+
+  // Whether a crash now would lose nothing, and no doubt either.
+  [[nodiscard]] bool is_all_in_log() const { return unsaved_.empty() && !remainder_ && !partial_; }
+
   // Before resume(): whether this process has stopped with nothing forwarded, and so leaves no gap.
   // Returns whether that is news.
   bool set_ended_idle(bool idle) { return std::exchange(ended_idle_, idle) != idle; }

@@ -14,9 +14,10 @@
 #include "daemon/attach/pins.h"
 #include "daemon/attach/queue_watch.h"
 #include "daemon/attach/route_copier.h"
-#include "daemon/attach/succession.h"
 #include "daemon/attach/tap_port.h"
 #include "daemon/process.h"
+#include "daemon/standby/predecessor.h"
+#include "daemon/standby/successor_port.h"
 #include "net/clock.h"
 #include "store/handover_file.h"
 
@@ -43,10 +44,42 @@ std::uint32_t count_threads(const RegionFile::Server& entry) {
   return std::clamp<std::uint32_t>(wanted, 1, kMostTapThreads);
 }
 
+class KernelPlane final : public standby::DataPlane {
+ public:
+  KernelPlane(const Program& program, KernelCores& kernel, const QueueWatch& queues)
+      : program_(program), kernel_(kernel), queues_(queues) {}
+
+  [[nodiscard]] std::uint64_t id() const override { return map_id_of(program_.shared_map); }
+
+  bool prepare() override {
+    if (!earlier_ && queues_.has_seen_a_second()) earlier_.emplace();
+    return kernel_.prepare() && earlier_;
+  }
+
+  bool find_earlier(std::uint64_t id) override { return earlier().single_out(id); }
+  void fence_earlier() override { earlier().fence(); }
+  const Bucket* earlier_bucket(CapId cap) override { return earlier_->bucket_of(cap); }
+
+  std::optional<LeftoverUsage> take_earlier_usage(RecordMark recorded) override {
+    const absl::Cleanup free = [this] { earlier_.reset(); };
+    return earlier().take_usage(recorded);
+  }
+
+ private:
+  EarlierMemory& earlier() { return earlier_ ? *earlier_ : earlier_.emplace(); }
+
+  const Program& program_;
+  KernelCores& kernel_;
+  const QueueWatch& queues_;
+  std::optional<EarlierMemory> earlier_;
+};
+
+bool has_ended(const std::future<void>& job) { return job.wait_for(0s) == std::future_status::ready; }
+
 // Polices until the host has left.
 absl::Status serve(const Program& program, Attachment& attachment, std::vector<Taps>& taps,
                    KernelCores& kernel, ServerHost& host, Process& process,
-                   const std::optional<LeftoverUsage>& leftover, absl::FunctionRef<void()> each_turn) {
+                   absl::FunctionRef<void()> each_turn) {
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
   std::deque<TapPort> ports;
@@ -54,7 +87,6 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
-  if (leftover) host.monitor().bill_predecessor(leftover->since, leftover->is_whole_run, leftover->usage);
   kernel.note_start(local_now());
 
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
@@ -77,12 +109,12 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
 }
 
 // All that can fail comes before the old process is asked to stop.
-absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor, Caller caller,
+absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor, standby::Caller caller,
                  bool is_reload) {
-  Service service;
+  standby::Service service(entry.has_standby);
   const std::filesystem::path directory = file.directory_of(entry.id);
-  Predecessor predecessor(directory);
-  if (is_reload && !predecessor.exists())
+  standby::Predecessor predecessor(directory, service);
+  if ((is_reload || service.is_standby()) && !predecessor.exists())
     return absl::FailedPreconditionError(to_string(entry.id) + " is not running here");
   if (!predecessor.exists()) TIDEGATE_TRY(check_no_server_runs());
   // It would be too old once the programs are loaded.
@@ -99,7 +131,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   };
   TIDEGATE_ASSIGN(const Program program, Program::load(entry.ports.are_uplinks));
   Attachment attachment(program, entry.ports, entry.xdp);
-  TIDEGATE_TRY(attachment.prepare(predecessor.exists()));
+  TIDEGATE_TRY(attachment.prepare(predecessor.exists() && !service.is_standby()));
   // Without a barrier, the machine has been detached, or has booted so.
   if (!predecessor.exists() && (!has_barrier_tables() || attachment.has_been_open())) {
     if (const absl::Status status = mark_path_open(directory); !status.ok())
@@ -116,45 +148,52 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   // It ends after the host's threads, as spdlog's default logger may not be replaced while one could use it.
   std::optional<Process> outliving;
   Fd successor;  // It starts when this closes.
-  ServerHost host(entry.id, {.workers = threads, .kernel = &kernel});
+  const standby::SharedEstate estate = standby::SharedEstate::make();
+  ServerHost host(
+      entry.id,
+      {.workers = threads, .kernel = &kernel, .estate = &estate->estate, .recorded = &estate->recorded});
   Process& process = outliving.emplace(host.loop(), entry.id, supervisor);
   if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
   const QueueWatch queues(program, kernel.queue_board());
   RouteCopier routes(program, entry.xdp);
   TIDEGATE_TRY(routes.start());
-  std::optional<EarlierMemory> earlier;
+  KernelPlane plane(program, kernel, queues);
+  estate->data_plane = plane.id();
   if (predecessor.exists()) {
-    const auto is_ready = [&] {
-      if (!earlier && queues.has_seen_a_second()) earlier.emplace();
-      return kernel.prepare() && earlier;
-    };
-    TIDEGATE_ASSIGN(const bool is_replaced,
-                    predecessor.replace(file, entry, host, process, service, is_ready));
-    if (!is_replaced) return absl::OkStatus();
+    TIDEGATE_ASSIGN(const bool has_outlasted, predecessor.outlast(file, entry, host, process, plane));
+    if (!has_outlasted) return absl::OkStatus();
   }
-  if (!earlier) earlier.emplace();
-  TIDEGATE_TRY(host.start(file, process.faults()));
-  if (handover) host.inherit(*handover);
-  const std::optional<LeftoverUsage> leftover = earlier->take_usage();
-  earlier.reset();
   {
-    SuccessorPort successor_port(entry, host, successor);
+    TIDEGATE_ASSIGN(const std::jthread settling,
+                    predecessor.succeed(file, entry.id, host, process.faults(), plane));
+    if (handover) host.inherit(*handover);
+    estate->stalls = predecessor.stalls();
+    standby::SuccessorPort successor_port(entry, host, estate, successor);
     if (const absl::Status status = successor_port.open(directory); !status.ok())
-      spdlog::warn("it cannot be reloaded, only stopped and started: {}", message_of(status));
-    service.watch(host.loop());
-    std::future<void> stopping;  // That thread may be waiting for nft or the kernel, and traffic must not.
+      spdlog::warn("it has no standby, and cannot be reloaded: {}", message_of(status));
+    service.serve(host.loop());
+    // These two may be waiting for nft or the kernel, and traffic must not.
+    std::future<void> stopping;
+    std::future<void> recruiting;
     const auto each_turn = [&] {
       is_attached = true;
       host.node().set_port_fault(attachment.faults().summary());
       if (attachment.has_begun()) caller.tell_of_success();
-      service.turn(host, process, successor);
-      successor_port.turn(service.is_restarting());
+      successor_port.turn(process, service);
+      if (attachment.has_begun() && (!recruiting.valid() || has_ended(recruiting)) &&
+          successor_port.take_want_of_standby()) {
+        recruiting = std::async(std::launch::async, [&] {
+          unpin_unused();  // The last standby's.
+          service.start_standby();
+        });
+      }
       if (!successor_port.is_asked_to_stop()) return;
       if (!stopping.valid()) stopping = std::async(std::launch::async, [&] { attachment.stop(); });
-      if (stopping.wait_for(0s) == std::future_status::ready) host.leave();
+      if (has_ended(stopping)) successor_port.make_way();
     };
-    TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, leftover, each_turn));
+    TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, each_turn));
   }
+  if (!successor && entry.has_standby) unpin_unused();
   attachment.stop();
   if (const absl::Status status = successor ? absl::OkStatus() : attachment.shut(); !status.ok())
     spdlog::warn("{}", message_of(status));
@@ -183,12 +222,12 @@ absl::Status close_usage_by_file(const std::filesystem::path& region_file, std::
 }  // namespace
 
 absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* supervisor) {
-  return run(file, entry, supervisor, Caller(), /*is_reload=*/false);
+  return run(file, entry, supervisor, {}, /*is_reload=*/false);
 }
 
 absl::Status reload(const RegionFile& file, NodeId self) {
   TIDEGATE_TRY(ports_of(file, self).status());
-  TIDEGATE_ASSIGN(std::optional<Caller> caller, Caller::leave_waiting());
+  TIDEGATE_ASSIGN(std::optional<standby::Caller> caller, standby::Caller::leave_waiting());
   if (!caller) return absl::OkStatus();
   RegionFile resolved = file;
   return run(resolved, *std::ranges::find(resolved.servers, self, &RegionFile::Server::id), nullptr,

@@ -109,14 +109,30 @@ void KernelCores::note_owner(GroupId slot, const GroupLimits& limits) {
   pages_.want(cap_id(slot, Direction::kEgress) + kPageCaps / 8);
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     const CapId cap = cap_id(slot, direction);
+    CapUsage& note = pages_.usage(cap);
     note_collected(cap, forwarded(cap));
-    pages_.usage(cap).serial = limits.serial;
-    pages_.usage(cap).parent = limits.parent;
+    // What the slot's last group has not been billed for is now only in the daemon's own memory.
+    const bool changes_payer =
+        note.serial != 0 && (note.serial != limits.serial || note.parent != limits.parent);
+    if (changes_payer) shared_.usage.changed_in = next_collection();
+    if (!knows(cap) || (changes_payer && note.collected_by(next_collection() - 1) != note.collected))
+      shared_.usage.doubted_in = next_collection();
+    if (changes_payer) note.before = note.collected.load();
+    note.serial = limits.serial;
+    note.parent = limits.parent;
+    last_cap_ = std::max(last_cap_, cap);
   }
 }
 
 void KernelCores::note_collected(CapId cap, std::uint64_t forwarded) {
-  pages_.usage(cap).collected = forwarded;
+  CapUsage& note = pages_.usage(cap);
+  if (note.collected == forwarded) return;
+  if (const std::uint32_t next = next_collection(); note.changed_in != next) {
+    shared_.usage.changed_in.store(next, std::memory_order_release);
+    note.before.store(note.collected, std::memory_order_release);
+    note.changed_in.store(next, std::memory_order_release);
+  }
+  note.collected.store(forwarded, std::memory_order_release);
 }
 
 void KernelCores::note_start(Instant now) {
@@ -125,8 +141,14 @@ void KernelCores::note_start(Instant now) {
 }
 
 void KernelCores::note_all_collected(Instant now) {
-  shared_.usage.has_collected = true;
-  shared_.usage.collected_at = now - shared_.boot_origin.load();
+  UsageNotes& notes = shared_.usage;
+  if (const std::uint64_t doubts = shared_.billing_doubts; doubts != notes.doubts) {
+    notes.doubted_in = next_collection();
+    notes.doubts = doubts;
+  }
+  if (!knows(last_cap_)) notes.doubted_in = next_collection() + 1;
+  notes.collected_at = now - shared_.boot_origin.load();
+  ++notes.collections;
 }
 
 // Like totals(), it goes by the cores that are known to be active. Another keeps its marks until it is.

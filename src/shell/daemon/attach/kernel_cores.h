@@ -92,6 +92,7 @@ class KernelCores : public KernelPath {
 
  private:
   [[nodiscard]] std::uint64_t sum(Published<std::uint64_t> CoreMemory::* counter) const;
+  [[nodiscard]] std::uint32_t next_collection() const { return shared_.usage.collections + 1; }
 
   const Program& program_;
   SharedMemory& shared_;
@@ -100,6 +101,8 @@ class KernelCores : public KernelPath {
   QueueBoard queues_{shared_};
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
   std::array<Published<bool>, kMostTapThreads> is_crowded_;
+
+  CapId last_cap_ = 0;  // That has had a group.
 
   std::mutex clock_mutex_;
 

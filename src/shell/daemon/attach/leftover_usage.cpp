@@ -22,13 +22,6 @@ namespace {
 
 constexpr Duration kBookingPatience = 10s;
 
-// The items of a BPF array, for as long as this lives.
-template <typename Item>
-struct Mapping {
-  std::shared_ptr<void> memory;
-  std::span<Item> items;
-};
-
 bpf_map_info info_of(const Fd& map) {
   bpf_map_info info{};
   std::uint32_t bytes = sizeof info;
@@ -36,53 +29,52 @@ bpf_map_info info_of(const Fd& map) {
   return info;
 }
 
-// It has no items unless the map's have that size.
+// The first items of a BPF array. Null unless they have that size.
 template <typename Item>
-Mapping<Item> map_array(const Fd& map) {
-  const bpf_map_info info = info_of(map);
-  if (info.value_size != sizeof(Item)) return {};
-  const std::size_t bytes = info.max_entries * sizeof(Item);
+std::shared_ptr<Item> map_array(const Fd& map, std::size_t items = 1) {
+  if (info_of(map).value_size != sizeof(Item)) return nullptr;
+  const std::size_t bytes = items * sizeof(Item);
   void* const memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, map.get(), 0);
-  if (memory == MAP_FAILED) return {};
-  return {{memory, [bytes](void* start) { munmap(start, bytes); }},
-          {static_cast<Item*>(memory), info.max_entries}};
+  if (memory == MAP_FAILED) return nullptr;
+  return {static_cast<Item*>(memory), [bytes](void* start) { munmap(start, bytes); }};
 }
 
-std::vector<Usage> uncollected(const Fd& page_map, std::size_t caps) {
-  std::vector<std::uint64_t> bytes(caps);
-  std::vector<std::uint64_t> serials(caps);
-  CapId cap = 0;
-  for (const std::uint32_t id : inner_maps_of(page_map)) {
-    const Mapping<CapPage> mapping = map_array<CapPage>(open_map(id));
-    if (mapping.items.empty() || cap == caps) break;
-    for (const Pages pages{.items = mapping.items}; const CapUsage& note : pages.usage()) {
-      std::uint64_t billed = 0;
-      for (CapPage& page : pages.items.subspan(kFirstCorePage)) billed += page.credit(cap).forwarded.get();
-      const CapId payer = note.parent == kNoGroup ? cap : cap_id(note.parent, direction_of(cap));
-      if (note.serial != 0 && payer < caps) bytes[payer] += billed - note.collected;
-      serials[cap++] = note.serial;
-    }
-  }
+std::vector<Usage> usage_of(const std::vector<std::uint64_t>& bytes,
+                            const std::vector<std::uint64_t>& serials) {
   std::vector<Usage> usage;
-  for (cap = 0; cap < caps; ++cap) {
+  for (CapId cap = 0; cap < bytes.size(); ++cap) {
     if (bytes[cap] > 0)
       usage.push_back({.cap = cap, .limits = {.serial = serials[cap]}, .forwarded_bytes = bytes[cap]});
   }
   return usage;
 }
 
-std::optional<LeftoverUsage> take_from(const Fd& shared_map, const Fd& page_map) {
-  const Mapping<SharedMemory> mapping = map_array<SharedMemory>(shared_map);
-  if (mapping.items.empty() || !page_map) return std::nullopt;
-  SharedMemory& shared = mapping.items.front();
-  if (shared.usage.layout != UsageNotes::kLayout) return std::nullopt;
-  shared.usage.layout = 0;
-  // Under an override or a trial the kernel has forwarded on, and nobody knows in which intervals.
-  if (shared.bulletin.open_until.load() > shared.turned_at.load()) return std::nullopt;
-  timespec boot_time{};
-  clock_gettime(CLOCK_BOOTTIME, &boot_time);
-  return LeftoverUsage{local_now() - to_duration(boot_time) + shared.usage.collected_at,
-                       !shared.usage.has_collected, uncollected(page_map, shared.paged_caps)};
+// Sets what was forwarded since the last collection, and in that one. Returns whether it has read all pages.
+bool read_pages(std::span<const Fd> maps, const SharedMemory& shared, LeftoverUsage& leftover) {
+  const std::size_t caps = shared.paged_caps;
+  const std::uint32_t last = shared.usage.collections;
+  std::vector<std::uint64_t> later(caps);
+  std::vector<std::uint64_t> in_last(caps);
+  std::vector<std::uint64_t> serials(caps);
+  CapId cap = 0;
+  for (const Fd& map : maps) {
+    const std::size_t items = info_of(map).max_entries;
+    const std::shared_ptr<CapPage> mapping = map_array<CapPage>(map, items);
+    if (!mapping || cap == caps) break;
+    for (const Pages pages{.items = {mapping.get(), items}}; const CapUsage& note : pages.usage()) {
+      const CapId payer = note.parent == kNoGroup ? cap : cap_id(note.parent, direction_of(cap));
+      if (note.serial != 0 && payer < caps) {
+        for (CapPage& page : pages.items.subspan(kFirstCorePage))
+          later[payer] += page.credit(cap).forwarded.get();
+        later[payer] -= note.collected_by(last);
+        if (note.changed_in == last) in_last[payer] += note.collected - note.before;
+      }
+      serials[cap++] = note.serial;
+    }
+  }
+  leftover.usage = usage_of(later, serials);
+  leftover.last_sample = usage_of(in_last, serials);
+  return cap == caps;
 }
 
 absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& leftover) {
@@ -91,7 +83,7 @@ absl::Status book(const RegionFile& file, NodeId self, const LeftoverUsage& left
   const Process& process = outliving.emplace(host.loop(), self, nullptr);
   TIDEGATE_TRY(host.start(file, nullptr));
   host.node().set_can_send(false);
-  host.monitor().bill_predecessor(leftover.since, leftover.is_whole_run, leftover.usage);
+  host.monitor().bill_predecessor(leftover);
   bool was_leased = false;  // By then it knows the region and its time.
   for (const Instant end = local_now() + kBookingPatience; !host.has_left(); host.flush()) {
     host.serve(kNever);
@@ -119,24 +111,69 @@ EarlierMemory::EarlierMemory() {
         maps.cores = std::move(map);
       }
     }
-    const Mapping<CoreMemory> cores = map_array<CoreMemory>(maps.cores);
+    const std::shared_ptr<CoreMemory> core = map_array<CoreMemory>(maps.cores);
     const std::uint32_t id = info_of(maps.shared).id;
-    if (maps.pages && !cores.items.empty() && cores.items.front().layout == UsageNotes::kLayout)
-      daemons_[id] = std::move(maps);
+    if (maps.pages && core && core->layout == UsageNotes::kLayout) daemons_[id] = std::move(maps);
   }
 }
 
-std::optional<LeftoverUsage> EarlierMemory::take_usage() const {
-  for (const auto& [id, maps] : daemons_) {
-    if (std::optional<LeftoverUsage> found = take_from(maps.shared, maps.pages)) return found;
+SharedMemory* EarlierMemory::Maps::map_memory() {
+  if (!memory) memory = map_array<SharedMemory>(shared);
+  return memory.get();
+}
+
+void EarlierMemory::Maps::open_pages() {
+  const std::vector<std::uint32_t> ids = inner_maps_of(pages);
+  while (each_page.size() < ids.size()) each_page.push_back(open_map(ids[each_page.size()]));
+}
+
+bool EarlierMemory::single_out(std::uint32_t id) {
+  if (!daemons_.contains(id) || daemons_.at(id).map_memory() == nullptr) return false;
+  std::erase_if(daemons_, [id](const auto& daemon) { return daemon.first != id; });
+  return true;
+}
+
+void EarlierMemory::fence() {
+  Maps& maps = daemons_.begin()->second;
+  maps.open_pages();
+  maps.memory->has_closed_bills.set(true);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+const Bucket* EarlierMemory::bucket_of(CapId cap) {
+  Maps& maps = daemons_.begin()->second;
+  if (cap / kPageCaps >= maps.each_page.size()) return nullptr;
+  std::shared_ptr<CapPage>& page = maps.lanes[cap / kPageCaps];
+  if (!page) page = map_array<CapPage>(maps.each_page[cap / kPageCaps]);
+  return page ? &Pages{.items = {page.get(), 1}}.lanes().buckets[cap % kPageCaps] : nullptr;
+}
+
+std::optional<LeftoverUsage> EarlierMemory::take_usage(RecordMark recorded) {
+  for (auto& [id, maps] : daemons_) {
+    SharedMemory* const shared = maps.map_memory();
+    if (shared == nullptr || std::exchange(shared->usage.layout, 0) != UsageNotes::kLayout) continue;
+    // Under an override or a trial the kernel has forwarded on, and nobody knows in which intervals.
+    if (recorded.until == 0 && shared->bulletin.open_until.load() > shared->turned_at.load()) continue;
+    const UsageNotes& notes = shared->usage;
+    timespec boot_time{};
+    clock_gettime(CLOCK_BOOTTIME, &boot_time);
+    LeftoverUsage leftover{local_now() - to_duration(boot_time) + notes.collected_at, notes.collections == 0};
+    maps.open_pages();
+    const bool is_whole = read_pages(maps.each_page, *shared, leftover) &&
+                          notes.doubted_in <= recorded.samples && notes.doubts == shared->billing_doubts;
+    const bool lacks_last =
+        notes.collections == recorded.samples + 1 && notes.changed_in <= notes.collections;
+    if (!lacks_last) leftover.last_sample.reset();
+    if (is_whole && (lacks_last || notes.collections == recorded.samples))
+      leftover.recorded_until = recorded.until;
+    return leftover;
   }
   return std::nullopt;
 }
 
 void EarlierMemory::retire() {
-  for (const auto& [id, maps] : std::exchange(daemons_, {})) {
-    const Mapping<SharedMemory> shared = map_array<SharedMemory>(maps.shared);
-    if (!shared.items.empty()) shared.items.front().is_retired.set(true);
+  for (auto& [id, maps] : std::exchange(daemons_, {})) {
+    if (SharedMemory* const shared = maps.map_memory()) shared->is_retired.set(true);
   }
 }
 

@@ -93,6 +93,7 @@ void remove_pins_but(const std::set<std::string>& kept) {
 }  // namespace
 
 std::uint32_t id_of(const Fd& program) { return info_of<bpf_prog_info>(program).id; }
+std::uint32_t map_id_of(const Fd& map) { return info_of<bpf_map_info>(map).id; }
 
 absl::Status check_can_open_programs() {
   // No program has the number 0, but the kernel looks at the privilege first.
@@ -106,7 +107,7 @@ absl::Status pin_program(const Fd& program) {
   return pin(program, program_path(id_of(program)));
 }
 
-absl::Status pin_map(const Fd& map) { return pin(map, map_path(info_of<bpf_map_info>(map).id)); }
+absl::Status pin_map(const Fd& map) { return pin(map, map_path(map_id_of(map))); }
 
 void unpin_own() {
   const std::scoped_lock lock(own_pins().mutex);
@@ -118,7 +119,7 @@ void unpin_all_but(const std::vector<Fd>& programs) {
   for (const Fd& program : programs) {
     if (!kept.insert(program_path(id_of(program))).second) continue;
     for (const Fd& map : open_maps_of(program)) {
-      kept.insert(map_path(info_of<bpf_map_info>(map).id));
+      kept.insert(map_path(map_id_of(map)));
       for (const std::uint32_t id : inner_maps_of(map)) kept.insert(map_path(id));
     }
   }

@@ -15,8 +15,9 @@
 // /run/tidegate/programs. A later daemon that cannot open the program still knows it, and can remove it.
 namespace tidegate::attach {
 
-// The kernel's number for a program.
+// The kernel's number for a program, or for a map.
 [[nodiscard]] std::uint32_t id_of(const Fd& program);
+[[nodiscard]] std::uint32_t map_id_of(const Fd& map);
 
 // Fails unless this process can open tidegate's programs in one of the two ways.
 [[nodiscard]] absl::Status check_can_open_programs();

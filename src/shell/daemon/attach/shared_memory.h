@@ -229,11 +229,16 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0029;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'0129;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
-  Duration collected_at;  // By CLOCK_BOOTTIME. Until `has_collected`, it is when the daemon began to serve.
-  bool has_collected;
+  Duration collected_at;  // By CLOCK_BOOTTIME. Before the first, it is when the daemon began to serve.
+
+  // Collections are numbered from 1. What the daemon notes between two belongs to the later.
+  std::atomic<std::uint32_t> collections;  // That are complete.
+  std::atomic<std::uint32_t> changed_in;   // The last that has changed any CapUsage.
+  std::atomic<std::uint32_t> doubted_in;   // The last for which the pages do not tell the whole bill.
+  std::atomic<std::uint64_t> doubts;       // The `billing_doubts` by the last.
 };
 
 // A device at which the program forwards in the driver.
@@ -296,7 +301,7 @@ struct SharedMemory {
   std::atomic<std::uint64_t> notices_watched;  // Until the QueueWatch has caught up, all packets are traced.
   std::atomic<Instant> watched_until;          // So they are if its next look has not come by then.
   std::atomic<std::uint32_t> paged_caps;       // Each cap below this has its pages.
-  Published<bool> has_closed_bills;  // At an orderly stop. Nothing that would be billed passes any more.
+  Published<bool> has_closed_bills;  // At a stop or a takeover. Nothing that would be billed passes any more.
   Published<bool> times_waits;       // See WaitGauge.
   Published<bool> gives_receipts;    // Some queue is held up, or loses packets: see bpf/stamps.h.
   Published<bool> traces_below;      // Some device below a port may lose packets: see bpf/departure.h.
@@ -365,7 +370,14 @@ struct LanePage {
 struct CapUsage {
   std::uint64_t serial;  // These two are its slot's, as in GroupLimits.
   GroupId parent;
-  std::uint64_t collected;  // Of the bytes that the cores have billed.
+  std::atomic<std::uint32_t> changed_in;  // See UsageNotes.
+  std::atomic<std::uint64_t> collected;   // Of the bytes that the cores have billed...
+  std::atomic<std::uint64_t> before;      // ...and before that change.
+
+  // As of a collection, unless it has changed in two later ones.
+  [[nodiscard]] std::uint64_t collected_by(std::uint32_t collection) const {
+    return changed_in > collection ? before : collected;
+  }
 };
 using UsagePage = std::array<CapUsage, kPageCaps>;
 
