@@ -609,6 +609,7 @@ The author of the fixes made these changes.
 | `CutServer.ThatStaysAwayLongHasItsTrafficCalledUnknown` | The same unknown span. The episode must now begin at its true second, where it began at the server's return |
 | `Observers.MissOnlyTheLastSeconds*` | Its check now applies to a server with 5,000 busy caps. For one with few, `.TellOfTheLastSeconds*` allows no unknown second |
 | `Observers.MissNothingOfAServerThatIsRestartedInOrder` | An expected failure that became a plain test |
+| `CopiesOfTheFirstRelease.*` | The expected failure of `CopiesOfAnEarlierRelease`, with the same check. Its region is now of level 1, as every region of 0.1.0 is, and has no first group. It fails without the fix |
 | `Conditions.SlicesThatGiveAFullCapItsFloor*` | The same three cases, made from lines by `rate_of()` |
 
 ## Plans

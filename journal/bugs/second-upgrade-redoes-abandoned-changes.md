@@ -35,9 +35,17 @@ Every release rewrites `witness.record`. This one sets a field there that the ea
 
 The tester of the latest fixes (a model) then restarted a server that had heard the leader, but had got no table. It had set the field before it had taken the mark off `policy.record`. The field is now set only after that write: `CopiesOfAnEarlierRelease.NorAfterARunWithoutATable`.
 
-**Open.** That tester also showed that 0.1.0 does not rewrite `witness.record`. After a return to it that leaves `policy.record` in place, the bug shows as before: `CopiesOfAnEarlierRelease.KnownIssue*`. A missing record cannot count as the sign, as of over 128 servers some are never witnesses, and would never redo a change. By reading, that is already so for one that was last a witness under 0.4.0.
+## A way back to 0.1.0
 
-Two more signs were weighed, by reading, and neither was built:
+That tester also showed that 0.1.0 does not rewrite `witness.record`, so after a return to it the bug showed as before. A missing record cannot count as the sign, as of over 128 servers some are never witnesses.
 
-- The only file that a server of 0.1.0 writes is `telemetry.db`. A row there could name the last run of a later release, so that a newer run shows the way back. But the record is read before that file is opened, and a server must forward though its disk hangs.
-- The first upgrade from a release without levels could fork the history, so that no version is given twice. That does nothing for records that 0.5.0 has written.
+**Fix.** No sign is needed. Every table that 0.1.0 leaves is of level 1, and a server now redoes nothing on such a table. `upgrade finish` waits until it is heard, unless given `--skip-silent`, and a lease renews its record. After that option the old files must still be deleted, as the manual says.
+
+**Test.** `CopiesOfTheFirstRelease.*`. Of the seeds that run at level 1, 288 of `storms` and 74 of `zones` failed nothing but the floor under huge trains, in two.
+
+**Cost.** Until its upgrade from level 1 is finished, a zone that loses power under writes waits for a table that has them.
+
+| weighed, and not built | why not |
+| --- | --- |
+| A row in `telemetry.db`, the only file that a server of 0.1.0 writes | The record is read before that file is opened, and a server must forward though its disk hangs |
+| The first upgrade forks the history, so that no version is given twice | That does nothing for records that 0.5.0 has written |

@@ -278,6 +278,10 @@ class CopiesOfAnEarlierRelease : public StandingPolicy {
  protected:
   void SetUp() override {
     found_with(kEvenShares);
+    go_on_and_back();
+  }
+
+  void go_on_and_back() {
     std::map<NodeId, consensus::DiskContents> logs;
     std::map<NodeId, std::string> witnesses;
     for (auto& [id, host] : hosts) {
@@ -303,11 +307,18 @@ class CopiesOfAnEarlierRelease : public StandingPolicy {
 
 TEST_F(CopiesOfAnEarlierRelease, HaveNoAbandonedChangeRedone) { expect_no_redo(); }
 
-TEST_F(CopiesOfAnEarlierRelease, KnownIssueNorIfThatKeepsNoWitnessRecord) {
-  s(0).records.erase("witness");
-  known_issue::fails("second-upgrade-redoes-abandoned-changes", [&] { expect_no_redo(); });
-  EXPECT_LE(status().applied_version, a(2).allocator->applied_version() + 1);
-}
+// It knows no levels, and leaves no sign in the witness record.
+class CopiesOfTheFirstRelease : public CopiesOfAnEarlierRelease {
+ protected:
+  void SetUp() override {
+    found(kFirstLevel);
+    set_policy(kEvenShares);
+    go_on_and_back();
+    s(0).records.erase("witness");
+  }
+};
+
+TEST_F(CopiesOfTheFirstRelease, HaveNoAbandonedChangeRedone) { expect_no_redo(); }
 
 TEST_F(CopiesOfAnEarlierRelease, NorAfterARunWithoutATable) {
   filter = [](NodeId, NodeId to, const wire::Envelope& message) {

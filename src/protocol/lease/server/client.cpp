@@ -27,6 +27,8 @@ void LeaseClient::set_region(const Region& region) {
   attestations_.set_region(region);
   policy_.set(region.outage_policy);
   scout_.set_region(region);
+  // After a way back to 0.1.0, which leaves no sign, the recorded versions may stand for other changes.
+  if (!region.servers.empty() && region.level == kFirstLevel) record_.abandon_changes();
   outsiders_.follow(context_.roster);
   if (!same_roster) forget_pledges();
 }
