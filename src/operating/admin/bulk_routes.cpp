@@ -64,7 +64,12 @@ absl::StatusOr<Load> read_backup(const Request& request) {
   const auto image = consensus::open_backup(request.body);
   const auto view = image.ok() ? read_image(*image) : image.status();
   if (!view.ok()) return in_context("backup", absl::InvalidArgumentError(view.status().message()));
-  return Load{.rows = rows_of(view->groups),
+  std::vector<ImportRow> rows = rows_of(view->groups);
+  const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  for (ImportRow& row : rows) {  // A boost that has run out must not come back, even for a moment.
+    if (row.spec.passing().boost().until_unix_ms() <= unix_ms) row.spec.mutable_passing()->clear_boost();
+  }
+  return Load{.rows = std::move(rows),
               .mode = ImportMode::kReplace,
               .allow_mass_delete = true,
               .backup_version = view->version,

@@ -1,6 +1,5 @@
 #include "admin/event_json.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -42,13 +41,30 @@ Json settings_json(const wire::GroupEvent::Settings& settings) {
   Json json = to_json(edit_in(settings));
   json["member_count"] = settings.member_count();
   json["ceiling_count"] = settings.ceiling_count();
+  GroupPlan plan;
+  apply_edit(edit_in(settings), plan);
+  add_in_force(plan, passing_of(settings.passing()), json);
   return json;
 }
 
+// One that changes a passing state, and nothing else, has a kind of its own.
+const char* kind_of(wire::GroupEvent change) {
+  if (!change.has_before()) return "group_created";
+  if (!change.has_after()) return "group_deleted";
+  const PassingStates was = passing_of(change.before().passing());
+  const PassingStates is = passing_of(change.after().passing());
+  if ((was.boost == is.boost) == (was.is_suspended == is.is_suspended)) return "group_changed";
+  change.mutable_before()->clear_passing();
+  change.mutable_after()->clear_passing();
+  wire::GroupEvent idle;
+  *idle.mutable_before() = *idle.mutable_after() = change.before();
+  if (change.SerializeAsString() != idle.SerializeAsString()) return "group_changed";
+  if (was.boost != is.boost) return is.boost ? "group_boosted" : "group_boost_ended";
+  return is.is_suspended ? "group_suspended" : "group_resumed";
+}
+
 void describe(const wire::GroupEvent& change, Json& json) {
-  json["kind"] = "group_changed";
-  if (!change.has_before()) json["kind"] = "group_created";
-  if (!change.has_after()) json["kind"] = "group_deleted";
+  json["kind"] = kind_of(change);
   json["before"] = change.has_before() ? settings_json(change.before()) : Json();
   json["after"] = change.has_after() ? settings_json(change.after()) : Json();
   json["added_members"] = members_json(change.added());
@@ -183,11 +199,6 @@ absl::StatusOr<EventCursor> parse_event_cursor(std::string_view text) {
     return cursor;
   return absl::InvalidArgumentError(
       fmt::format("after: {} is not a cursor; give an answer's next, or an event's cursor", excerpt(text)));
-}
-
-Json time_json(std::int64_t unix_ms) {
-  if (unix_ms == 0) return nullptr;
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_ms / 1000), unix_ms % 1000);
 }
 
 Json event_json(const EventCursor& cursor, const wire::Event& event) {

@@ -23,7 +23,4 @@ struct EventCursor {
 
 [[nodiscard]] Json event_json(const EventCursor& cursor, const wire::Event& event);
 
-// Null for 0: steps that the region takes by itself have no time, as its protocols read no wall clock.
-[[nodiscard]] Json time_json(std::int64_t unix_ms);
-
 }  // namespace tidegate::admin

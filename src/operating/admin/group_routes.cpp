@@ -5,7 +5,6 @@
 
 #include "absl/strings/strip.h"
 #include "admin/calls.h"
-#include "admin/event_json.h"
 #include "admin/limits.h"
 #include "admin/routes.h"
 #include "base/excerpt.h"
@@ -40,13 +39,18 @@ absl::StatusOr<std::string> name_in(const Request& request) {
   return name;
 }
 
-// Saves `change` to the group that the request names, under the request's precondition.
+// Saves `change` to the group that the request names, under the request's precondition. A boost's time
+// counts from the request.
 absl::Status save_change(const NodeLink& link, const Request& request, wire::GroupChange change,
                          const Reply& reply) {
   TIDEGATE_ASSIGN(*change.mutable_name(), name_in(request));
   TIDEGATE_ASSIGN(const auto if_version, precondition_of(request));
   if (if_version) change.set_if_version(*if_version);
   TIDEGATE_ASSIGN(wire::Command command, command_for(request, Conditions::kHonoured));
+  if (change.passing().has_boost()) {
+    wire::BoostSpec& boost = *change.mutable_passing()->mutable_boost();
+    boost.set_until_unix_ms(command.unix_ms() + boost.until_unix_ms());
+  }
   *command.mutable_groups()->add_changes() = std::move(change);
   save(link, std::move(command), reply);
   return absl::OkStatus();
@@ -82,9 +86,31 @@ absl::Status delete_group(const NodeLink& link, const Request& request, const Re
   return save_change(link, request, std::move(change), reply);
 }
 
+absl::Status put_boost(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
+  TIDEGATE_ASSIGN(const Boost boost, boost_from_json(body));
+  wire::GroupChange change;
+  *change.mutable_passing()->mutable_boost() = to_spec(boost);
+  return save_change(link, request, std::move(change), reply);
+}
+
+absl::Status end_boost(const NodeLink& link, const Request& request, const Reply& reply) {
+  wire::GroupChange change;
+  change.mutable_passing()->set_end_boost(true);
+  return save_change(link, request, std::move(change), reply);
+}
+
+absl::Status set_suspended(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_TRY(check_no_body(request));
+  wire::GroupChange change;
+  change.mutable_passing()->set_suspended(request.method == "PUT");
+  return save_change(link, request, std::move(change), reply);
+}
+
 Json describe(const Group& group, bool with_members) {
   Json json{{"name", group.name}};
   json.update(with_members ? to_json(definition_of(group)) : to_json(edit_of(group.plan)));
+  add_in_force(group.plan, group.passing, json);
   json["member_count"] = group.member_count;
   json["version"] = group.version;
   return json;
@@ -209,6 +235,10 @@ void add_group_routes(http::Router& router, const NodeLink& link) {
   router.add({"PUT", "/v1/groups/{name}", kWrite, handler(link, put_group), kMaxGroupBodyBytes});
   router.add({"PATCH", "/v1/groups/{name}", kWrite, handler(link, patch_group), kMaxGroupBodyBytes});
   router.add({"DELETE", "/v1/groups/{name}", kWrite, handler(link, delete_group)});
+  router.add({"PUT", "/v1/groups/{name}/boost", kWrite, handler(link, put_boost)});
+  router.add({"DELETE", "/v1/groups/{name}/boost", kWrite, handler(link, end_boost)});
+  for (const char* method : {"PUT", "DELETE"})
+    router.add({method, "/v1/groups/{name}/suspension", kWrite, handler(link, set_suspended)});
   router.add({"GET", "/v1/addresses/{address}", kRead, handler(link, find_address)});
   router.add({"GET", "/v1/changes", kRead, handler(link, list_changes, {"group", "before", "limit"})});
 }

@@ -1,1 +1,1 @@
-tidegate_component(client LINK tidegate_csv tidegate_http tidegate_net)
+tidegate_component(client LINK tidegate_csv tidegate_http tidegate_net absl::time)

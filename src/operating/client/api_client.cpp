@@ -259,6 +259,15 @@ absl::StatusOr<std::uint64_t> ApiClient::delete_group(std::string_view name, con
   return version_in(call(group_request("DELETE", name, options)));
 }
 
+absl::StatusOr<std::uint64_t> ApiClient::write_state(std::string method, std::string_view name,
+                                                     std::string_view state, std::string body,
+                                                     const WriteOptions& options) {
+  http::Request request = group_request(std::move(method), name, options);
+  request.path += fmt::format("/{}", state);
+  request.body = std::move(body);
+  return version_in(call(std::move(request)));
+}
+
 absl::StatusOr<std::uint64_t> ApiClient::load_groups(std::span<const GroupDefinition> groups) {
   return version_in(call({.method = "POST",
                           .path = "/v1/import",

@@ -80,6 +80,10 @@ class ApiClient {
                                            const WriteOptions& options = {});
   absl::StatusOr<std::uint64_t> delete_group(std::string_view name, const WriteOptions& options = {});
 
+  // For a group's `boost` or `suspension`.
+  absl::StatusOr<std::uint64_t> write_state(std::string method, std::string_view name, std::string_view state,
+                                            std::string body, const WriteOptions& options = {});
+
   // False if the last of those found all as it asks, and so returned the version that the group had.
   [[nodiscard]] bool last_write_changed() const { return last_write_changed_; }
 

@@ -1,5 +1,6 @@
 #include "client/group_json.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,7 +14,9 @@
 #include "base/excerpt.h"
 #include "base/status.h"
 #include "base/units.h"
+#include "client/words.h"
 #include "config/group.h"
+#include "config/state/passing.h"
 
 namespace tidegate {
 namespace {
@@ -176,6 +179,18 @@ Json to_json(const std::vector<Minimum>& minimums) {
   return list;
 }
 
+absl::StatusOr<Rate> read_boost_cap(const Json& value) {
+  TIDEGATE_ASSIGN(const Rate cap, read_cap(value));
+  if (cap == Rate{} || cap == kBlocked) return wrong_type("higher than the plan's cap", value);
+  return cap;
+}
+
+absl::StatusOr<std::chrono::seconds> read_boost_length(const Json& value) {
+  const auto length = value.is_string() ? parse_length(value.get_ref<const std::string&>()) : std::nullopt;
+  if (length && *length >= std::chrono::seconds{1} && *length <= std::chrono::days{366}) return *length;
+  return wrong_type(R"(from "1s" to "366d", such as "90m", "6h" or "7d")", value);
+}
+
 // Refuses a body while it is parsed, by throwing.
 class BodyGuard {
  public:
@@ -300,6 +315,42 @@ Json to_json(const GroupEdit& edit) {
   return json;
 }
 
+Json time_json(std::int64_t unix_ms) {
+  if (unix_ms == 0) return nullptr;
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(unix_ms / 1000), unix_ms % 1000);
+}
+
+void add_in_force(const GroupPlan& plan, const PassingStates& passing, Json& group) {
+  if (passing == PassingStates{}) return;
+  const GroupLimits limits = limits_in_force(plan, passing);
+  std::vector<std::string> words;
+  describe_passing({}, passing, words);
+  Json& json = group["in_force"] = {{"ingress_cap", cap_json(limits.caps[0])},
+                                    {"egress_cap", cap_json(limits.caps[1])},
+                                    {"suspended", passing.is_suspended},
+                                    {"boost", nullptr},
+                                    {"summary", fmt::to_string(fmt::join(words, "; "))}};
+  for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+    if (const Rate cap = passing.boost.caps.at(static_cast<std::size_t>(direction)); cap != Rate{})
+      json["boost"][cap_field(direction)] = cap_json(cap);
+  }
+  if (passing.boost) json["boost"]["until"] = time_json(passing.boost.until_unix_ms);
+}
+
+absl::StatusOr<Boost> boost_from_json(const Json& object) {
+  Boost boost;
+  std::chrono::seconds length{};
+  FieldReader reader(object);
+  reader.optional("ingress_cap", boost.caps[0], read_boost_cap);
+  reader.optional("egress_cap", boost.caps[1], read_boost_cap);
+  reader.required("for", length, read_boost_length);
+  TIDEGATE_TRY(reader.finish());
+  if (std::ranges::max(boost.caps) == Rate{})
+    return absl::InvalidArgumentError("body: needs an ingress_cap, an egress_cap or both");
+  boost.until_unix_ms = std::chrono::milliseconds(length).count();
+  return boost;
+}
+
 absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Json& object) {
   GroupDefinition group{.name = std::string(name)};
   if (object.contains("name") && object["name"] != group.name) {
@@ -316,7 +367,8 @@ absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Jso
   reader.optional("members", group.members, read_members);
   reader.optional("ceilings", group.ceilings, std::bind_front(read_ceilings, kUnlimited));
   reader.optional("minimums", group.minimums, read_minimums);
-  if (absl::Status status = reader.finish({"name", "version", "member_count"}); !status.ok()) return status;
+  if (absl::Status status = reader.finish({"name", "version", "member_count", "in_force"}); !status.ok())
+    return status;
   return group;
 }
 

@@ -30,7 +30,17 @@ using Json = nlohmann::ordered_json;
 [[nodiscard]] Json to_json(const GroupDefinition& group);
 [[nodiscard]] Json to_json(const GroupEdit& edit);
 
-// Takes what a GET returned, too: `version` and `member_count` are ignored, and `name` must agree.
+// Null for 0: steps that the region takes by itself have no time, as its protocols read no wall clock.
+[[nodiscard]] Json time_json(std::int64_t unix_ms);
+
+// Adds `in_force` to a group's object, if any passing state applies to it.
+void add_in_force(const GroupPlan& plan, const PassingStates& passing, Json& group);
+
+// The body of a call for a boost. Its end is counted from 0.
+[[nodiscard]] absl::StatusOr<Boost> boost_from_json(const Json& object);
+
+// Takes what a GET returned, too: `version`, `in_force` and `member_count` are ignored, and `name` must
+// agree.
 [[nodiscard]] absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Json& object);
 [[nodiscard]] absl::StatusOr<GroupEdit> edit_from_json(const Json& object);
 

@@ -214,6 +214,11 @@ void print_explanation(const Json& answer, bool all_servers) {
                                  : text(answer.at("address")) + (answer.at("moved") ? " was then " : " is ") +
                                        (answer.value("partly", false) ? "partly in " : "in ");
   say("{}{}\n", member, heading(answer));
+  if (answer.contains("in_force")) {
+    say("It is now {}. Its plan has ingress {} and egress {}.\n", text(answer["in_force"].at("summary")),
+        printable(cap_in_words(answer.at("plan").at("ingress_cap"))),
+        printable(cap_in_words(answer.at("plan").at("egress_cap"))));
+  }
   for (const Json& other : answer.value("on_networks", Json::array()))
     say("{} is in {}, whose traffic is left out.\n", text(other.at("address")), text(other.at("group")));
   print_missing(answer.at("missing"));

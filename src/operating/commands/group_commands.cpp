@@ -234,6 +234,37 @@ void add_delete(CLI::App& parent) {
   });
 }
 
+void add_boost(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("boost", "Raise a group's caps for a while; its plan stays");
+  const auto settings = std::make_shared<Settings>();
+  add_cap_options(command, *settings);
+  command.get_option("--cap")->description("The cap of each direction, such as 200Gbps or unlimited");
+  const auto* length = command.add_option("--for", "How long, such as 90m, 6h or 7d")->type_name("TIME");
+  const auto* end = command.add_flag("--end")->description("End the boost now");
+  command.get_option("--end")->excludes("--cap", "--ingress-cap", "--egress-cap", "--for");
+  command.callback([=, write = add_write_options(command)] {
+    const bool ends = end->as<bool>();
+    Json body = to_json(settings->edit());
+    if (!ends && (body.empty() || length->count() == 0))
+      fail(absl::InvalidArgumentError("give a cap and a time, such as --cap 2Gbps --for 6h; or give --end"));
+    body["for"] = length->as<std::string>();
+    write->run(ends ? "Ended the boost of" : "Boosted", [&](ApiClient& client) {
+      return client.write_state(ends ? "DELETE" : "PUT", write->group, "boost", ends ? "" : to_text(body),
+                                write->options);
+    });
+  });
+}
+
+void add_suspension(CLI::App& parent, const char* name, const char* about, const char* method,
+                    const char* done) {
+  CLI::App& command = *parent.add_subcommand(name, about);
+  command.callback([=, write = add_write_options(command)] {
+    write->run(done, [&](ApiClient& client) {
+      return client.write_state(method, write->group, "suspension", "", write->options);
+    });
+  });
+}
+
 std::string cap_cell(const Json& cap) {
   return cap.is_string() ? cell(cap) : to_string(Rate{cap.get<std::uint64_t>()});
 }
@@ -252,7 +283,8 @@ std::string rate_table(const char* title, const std::string& suffix, const Json&
 }
 
 std::string notes_on(const Json& group) {
-  std::vector<std::string_view> notes;
+  std::vector<std::string> notes;
+  if (group.contains("in_force")) notes.push_back(printable(cell(group["in_force"].at("summary"))));
   if (group.value("protected", false)) notes.emplace_back("protected");
   if (group.at("shadow") == true) notes.emplace_back(kShadowNote);
   return fmt::to_string(fmt::join(notes, "; "));
@@ -411,11 +443,15 @@ void add_member_find(CLI::App& parent) {
 }  // namespace
 
 void add_group_commands(CLI::App& app) {
-  CLI::App& group = *app.add_subcommand("group", "Set, show, list and delete groups")->require_subcommand(1);
+  CLI::App& group = *app.add_subcommand("group", "Set, show, list, delete, boost and suspend groups")
+                         ->require_subcommand(1);
   add_set(group);
   add_get(group);
   add_list(group);
   add_delete(group);
+  add_boost(group);
+  add_suspension(group, "suspend", "Block all of a group's traffic; its plan stays", "PUT", "Suspended");
+  add_suspension(group, "resume", "End a suspension, so that the plan applies again", "DELETE", "Resumed");
 
   CLI::App& member =
       *app.add_subcommand("member", "Add, remove, move and find addresses")->require_subcommand(1);

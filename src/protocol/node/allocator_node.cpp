@@ -1,5 +1,7 @@
 #include "node/allocator_node.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <set>
 #include <tuple>
@@ -51,7 +53,10 @@ class AllocatorNode::Parts {
         restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
         loss_guard(options.self, replica, config, outbox),
-        housekeeper(now, options, config, lease, std::bind_front(&Parts::submit, this)) {
+        housekeeper(now, options, config, lease, std::bind_front(&Parts::submit, this),
+                    [this](Instant then, const wire::Command& command, Submitted done) {
+                      submit_through_gate(then, command, std::move(done), {});
+                    }) {
     slices.set_shards(shards);
     lease.set_trusts_disk(options.trust_disk);
     checks_replay = !options.accepts_lost_writes;
@@ -350,12 +355,20 @@ void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitte
                                     std::stop_token called_off) {
   parts_->follow_consensus(now);
   if (called_off.stop_requested()) return done(now, absl::AbortedError("the caller hung up"));
+  if (!has(region().level, kPassingStates) &&
+      std::ranges::any_of(command.groups().changes(), &wire::GroupChange::has_passing)) {
+    return done(now,
+                absl::AbortedError(fmt::format(
+                    "boosts and suspensions need level {}, and the region is at {}; finish the upgrade first",
+                    kPassingStates.since, region().level)));
+  }
   if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add())) {
     if (now < parts_->housekeeper.time_due()) {
       parts_->untimed_changes.emplace_back(std::move(command), std::move(done), std::move(called_off));
       return;
     }
     command.set_least_serial(parts_->housekeeper.least_serial());
+    parts_->housekeeper.plans().date_boosts(now, command);
   }
   fit_to_level(region().level, command);
   // A change that came first would be numbered as one that was given up.

@@ -40,10 +40,16 @@ void Housekeeper::tick(Instant now) {
   if (now >= upgrade_deadline()) upgrade(now);
   if (now >= stage_deadline()) submit_(now, stage_watch_.take_abort(now), [](Instant, const auto&) {});
   if (now >= roster_deadline()) keep_roster(now);
+  if (now >= plans_deadline()) {
+    submit_paced_(now, plans_.take_command(now), [this](Instant then, const auto& result) {
+      plans_.on_result(then, result.ok() && result->code() == 0 && !result->unchanged());
+    });
+  }
 }
 
 Instant Housekeeper::next_deadline() const {
-  return std::min({fork_deadline(), upgrade_deadline(), stage_deadline(), roster_deadline()});
+  return std::min(
+      {fork_deadline(), upgrade_deadline(), stage_deadline(), roster_deadline(), plans_deadline()});
 }
 
 void Housekeeper::upgrade(Instant now) {

@@ -11,11 +11,12 @@
 #include "lease/voter/roster_keeper.h"
 #include "lease/voter/service.h"
 #include "node/allocator_node.h"
+#include "node/plan_controller.h"
 
 namespace tidegate {
 
-// Submits the commands that no caller asks for. The leader moves the roster on, upgrades old groups and
-// aborts a stalled import. A replica that started on a trusted disk forks the history. So does one
+// Submits the commands that no caller asks for. The leader moves the roster on, ends boosts, upgrades old
+// groups and aborts a stalled import. A replica that started on a trusted disk forks the history. So does one
 // that has ImportDoubts, as a replica that has stopped since may have fed servers other groups at one
 // version.
 class Housekeeper {
@@ -23,18 +24,22 @@ class Housekeeper {
   using Submit =
       std::function<void(Instant now, const wire::Command& command, AllocatorNode::Submitted done)>;
 
+  // `submit_paced` waits for the servers to have room.
   Housekeeper(Instant now, const consensus::ReplicaOptions& options, const ConfigMachine& config,
-              const LeaseService& lease, Submit submit)
+              const LeaseService& lease, Submit submit, Submit submit_paced)
       : self_(options.self),
         config_(config),
         lease_(lease),
         submit_(std::move(submit)),
+        submit_paced_(std::move(submit_paced)),
         started_unix_ms_(options.unix_ms),
         started_(now),
         elected_(now),
         time_wait_(options.region_time_wait),
         must_fork_(options.trust_disk),
-        next_fork_(now) {}
+        next_fork_(now) {
+    plans_.set_time(now, options.unix_ms * 1ms);
+  }
   Housekeeper(const Housekeeper&) = delete;
   Housekeeper& operator=(const Housekeeper&) = delete;
 
@@ -54,12 +59,14 @@ class Housekeeper {
   }
 
   // One replica's wall clock may be wrong, and numbers that it put ahead would leap no more. So it takes the
-  // region's time, which comes in whole seconds.
+  // region's time, of which a second began at `now`.
   void note_region_time(Instant now, std::chrono::seconds since_epoch) {
     const std::int64_t started_ms = (since_epoch - (now - started_)) / 1ms;
     if (std::abs(started_ms - started_unix_ms_) * 1ms > 2s) started_unix_ms_ = started_ms;
     time_wait_ = {};
+    plans_.set_time(now, since_epoch);
   }
+  [[nodiscard]] const PlanController& plans() const { return plans_; }
 
   // That comes soon after a majority is found, unless this replica cannot keep usage.
   [[nodiscard]] bool awaits_time() const { return time_wait_ > 0s; }
@@ -85,6 +92,9 @@ class Housekeeper {
   [[nodiscard]] Instant roster_deadline() const {
     return roster_keeper_.has_work() && !roster_step_in_flight_ ? next_roster_check_ : kNever;
   }
+  [[nodiscard]] Instant plans_deadline() const {
+    return leads_ && is_current_ ? std::max(time_due(), plans_.next_deadline()) : kNever;
+  }
   void upgrade(Instant now);
   void keep_roster(Instant now);
 
@@ -92,6 +102,7 @@ class Housekeeper {
   const ConfigMachine& config_;
   const LeaseService& lease_;
   Submit submit_;
+  Submit submit_paced_;
   std::int64_t started_unix_ms_;
   Instant started_;
   Instant elected_;  // When this replica last saw the leader change.
@@ -106,6 +117,7 @@ class Housekeeper {
   Instant next_roster_check_ = kNever;
   StageWatch stage_watch_;
   RosterKeeper roster_keeper_;
+  PlanController plans_{config_};
 };
 
 }  // namespace tidegate

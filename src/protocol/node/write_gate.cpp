@@ -26,7 +26,7 @@ constexpr Duration kLongestTrickleGap = 5s;
 std::uint64_t estimate_work(const ConfigMachine& config, const wire::Command& command) {
   std::uint64_t work = kSlotWeight + command.groups().ByteSizeLong() + command.stage().ByteSizeLong();
   for (const wire::GroupChange& change : command.groups().changes()) {
-    if (change.has_patch()) continue;
+    if (change.has_patch() || change.has_passing()) continue;
     if (const GroupPtr replaced = config.find(change.name())) work += replaced->packed_members.size();
   }
   return work;

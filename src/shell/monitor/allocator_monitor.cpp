@@ -351,10 +351,12 @@ class AllocatorMonitor final : public Monitor {
   }
 
   void look(std::function<void(Instant)> then) {
-    const Instant at = local_now();
+    Instant at = local_now();
     std::optional<Second> second;
-    if (telemetry::Hub* hub = keeper_.core(); hub != nullptr && hub->clock().is_set())
+    if (telemetry::Hub* hub = keeper_.core(); hub != nullptr && hub->clock().is_set()) {
       second = hub->clock().second_at(at);
+      at = hub->clock().start_of(*second);
+    }
     thread_.visit_node(
         [this, at, second, known = groups_.version()](Instant now, AllocatorNode& node) {
           if (second) node.note_region_time(at, *second * 1s);

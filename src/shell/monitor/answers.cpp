@@ -297,6 +297,10 @@ Json group_json(const ExplainedGroup& group, const telemetry::Explanation& expla
                {"complete", explanation.blanks.empty() && !group.unsure},
                {"each_second_lacking", explanation.lacking},
                {"missing", Json::array()}};
+  if (group.present) {
+    json["plan"] = to_json(edit_of(group.present->plan));
+    add_in_force(group.present->plan, group.present->passing, json);
+  }
   for (const telemetry::Blank& blank : explanation.blanks) {
     json["missing"].push_back(
         {{"node", to_string(blank.node)}, {"reason", to_string(blank.kind)}, {"seconds", blank.seconds}});

@@ -13,6 +13,7 @@
 #include "absl/time/time.h"
 #include "base/excerpt.h"
 #include "base/status.h"
+#include "client/words.h"
 #include "telemetry/explain/server_log.h"
 
 namespace tidegate::monitor {
@@ -33,13 +34,8 @@ absl::Status invalid(fmt::format_string<Values...> format, Values&&... values) {
 }
 
 std::optional<Second> parse_length(absl::string_view text) {
-  absl::Duration length;
-  if (std::uint32_t days = 0;
-      text.size() > 1 && text.back() == 'd' && absl::SimpleAtoi(text.substr(0, text.size() - 1), &days)) {
-    return Second{days} * 86400;
-  }
-  if (!absl::ParseDuration(text, &length) || length < absl::ZeroDuration()) return std::nullopt;
-  return absl::ToInt64Seconds(length);
+  const auto length = tidegate::parse_length({text.data(), text.size()});
+  return length ? std::optional(length->count()) : std::nullopt;
 }
 
 // The last moment at which a clock showed that.

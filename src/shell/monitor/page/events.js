@@ -4,6 +4,8 @@ import { timeOfDay } from "./words.js";
 
 // Every other kind is a change.
 const LABELS = {
+  group_boosted: ["good", "boost"], group_boost_ended: ["idle", "boost"],
+  group_suspended: ["bad", "suspended"], group_resumed: ["good", "resumed"],
   cap_full: ["warn", "cap full"], cap_eased: ["good", "eased"],
   provider_drops: ["bad", "drops"], provider_drops_ended: ["good", "ended"],
   server_down: ["bad", "down"], server_up: ["good", "up"],

@@ -117,6 +117,8 @@ function describeMissing(missing) {
 export function showGroup(answer, fleet, live) {
   patch($("group-name"), answer.group, element("span", "pill idle", answer.mode), ...shadowMark(answer.shadow),
     ...(answer.protected ? [element("span", "pill idle", "protected")] : []),
+    ...(answer.in_force?.suspended ? [element("span", "pill bad", "suspended")] : []),
+    ...(answer.in_force?.boost ? [element("span", "pill good", "boosted")] : []),
     ...(answer.deleted ? [element("span", "pill idle", "since deleted")] : []));
   const member = !answer.address ? "" :
     `${answer.address} ${answer.moved ? "was then" : "is"} ${answer.partly ? "partly " : ""}in ${answer.group}. `;
@@ -124,6 +126,8 @@ export function showGroup(answer, fleet, live) {
     .map((name) => element("p", "error", `It has also been in ${name}, whose traffic is left out.`));
   patch($("summary"),
     element("p", "quiet", `${member}From ${answer.from.slice(0, 10)} ${timeOfDay(answer.from)} to ${timeOfDay(answer.until)} UTC:`),
+    ...(answer.in_force ? [element("p", "", `It is now ${answer.in_force.summary}. ` +
+      `Its plan has ingress ${formatRate(answer.plan.ingress_cap)} and egress ${formatRate(answer.plan.egress_cap)}.`)] : []),
     ...others,
     ...answer.on_networks.map(({ address, group }) => element("p", "error", `${address} is in ${group}, whose traffic is left out.`)),
     ...Object.entries(DIRECTIONS).map(([name, title]) => element("p", "", element("b", "", `${title}: `), answer[name].summary)),
