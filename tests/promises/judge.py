@@ -10,6 +10,7 @@ from typing import Iterable, Iterator
 
 import history
 import members
+import plans
 import reach
 import service
 import takeovers
@@ -488,7 +489,7 @@ class Judge:
         verdict.totals.update({
             'packets sent': sent, 'packets unsent or lost by the checker': record.unsent + record.overflowed,
             'faults and repairs': len(record.faults), 'calls': len(record.calls), 'writes saved': saved,
-            'readiness probes': len(record.probes),
+            'readiness probes': len(record.probes), 'boosts': len(record.boosts),
             'calls retried': sum(call.attempts > 1 for call in record.calls)})
 
 
@@ -522,6 +523,7 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
                               ('saved changes', history.lost_changes(record)),
                               ('takeover', takeovers.gaps(record)),
                               ('events', history.wrong_events(record)),
+                              ('boosts', plans.wrong_ends(record, checks.timeline)),
                               ('changes go on', service.refusals(record, checks.timeline)),
                               ('status', service.wrong_status(record, checks.timeline, checks.first_packet)),
                               ('packets', (f'{count} {what}' for what, count in record.oddities.items()))):

@@ -8,6 +8,7 @@ import time
 import admin
 import faults
 import machine
+import plans
 import record as records
 import traffic
 import workload
@@ -72,6 +73,9 @@ def play(options: argparse.Namespace, region: Region) -> None:
     moments = [record.start + at for at in moments]
     threads.append(threading.Thread(target=admin.change_groups, daemon=True,
                                     args=(client('changes'), record, moments)))
+    if not options.upgrade_from:  # It needs level 3.
+        threads.append(threading.Thread(target=plans.play, args=(client('plans'), record, moments),
+                                        daemon=True))
     threads.append(threading.Thread(target=admin.read_events, daemon=True,
                                     args=(client('events'), record, cursor, list(threads))))
     threads.append(threading.Thread(target=admin.watch_status, daemon=True, args=(client('status'), record)))

@@ -118,6 +118,8 @@ class Record:
     bills: list[dict[str, int]] = field(default_factory=list)
     # The version and the group of each event that a reader got, in its order. None if nobody read them.
     events: list[tuple[int, str]] | None = None
+    # For each boost: the earliest and latest that it was due to end, its last sighting, and when it was gone.
+    boosts: list[tuple[float, float, float, float]] = field(default_factory=list)
     # What the sink saw that it should not have, and what went wrong in the checker itself.
     oddities: dict[str, int] = field(default_factory=dict)
     unsent: int = 0

@@ -62,6 +62,12 @@ class Doctored(unittest.TestCase):
         self.expect(set(), lambda at, _: 0.98 if at < 5.9 else 2)
         self.expect({'room under the cap'})
 
+    def test_boost_that_ends_early_late_or_never(self) -> None:
+        for last_seen, gone, promises in ((4.0, 4.1, set()), (3.5, 3.6, {'boosts'}), (6.5, 6.6, {'boosts'}),
+                                          (4.0, NEVER, {'boosts'})):
+            self.record.boosts = [(4.0, 4.01, last_seen, gone)]
+            self.expect(promises)
+
     def test_moving_address_that_pays_neither_cap(self) -> None:
         self.record.changes = [Change(-3, -3, 'g', CAP // 2, 'strict'),
                                Change(-3, -3, 'h', CAP // 2, 'strict'),

@@ -39,6 +39,7 @@ GROUPS = {
     'unassigned': (10 * MBPS, 'strict', ['default:100.64.0.0/10']),
     'mirrors': (UNLIMITED, 'exempt', [MIRROR]),
     'assured': (20 * MBPS, 'strict', ['100.64.19.0/24']),
+    'sold': (10 * MBPS, 'strict', ['100.64.20.1']),
 }
 # The groups whose egress cap differs.
 EGRESS_CAPS = {'mixed': 10 * MBPS, 'roofed': 20 * MBPS, 'open': 10 * MBPS, 'tenant': BLOCKED}
@@ -50,7 +51,7 @@ HELD_BACK = ['right ingress', 'sender1 egress', 'sender2 egress', 'sender3 egres
              'roofed/2001:db8:6::1 egress']
 # A light run has only the flows that begin or end at one of these.
 LIGHT = {'100.64.1.77', '100.64.2.1', '2001:db8:2::1', '100.64.5.1', '100.64.6.1', ROAMER, '100.64.13.1',
-         '100.64.13.2', '100.64.3.1', '100.64.18.1', PROBE}
+         '100.64.13.2', '100.64.3.1', '100.64.18.1', '100.64.20.1', PROBE}
 
 
 def flows(servers: int, start: float, seconds: float, rng: random.Random) -> list[Flow]:
@@ -117,6 +118,8 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         # A minimum beside a flood.
         Flow(OUTSIDE, ASSURED, 1500, 15 * MBPS, False, spread),
         Flow(OUTSIDE, '100.64.19.2', 4000, 60 * MBPS, True, spread),
+        # Over both its plan and its boost.
+        Flow(OUTSIDE, '100.64.20.1', 4000, 30 * MBPS, False, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]
 
