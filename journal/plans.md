@@ -52,3 +52,17 @@ comparison skips the shared ones. A short list is one string, as before.
 
 The first version tried each of a move's 100,000 addresses on each of 2,000 groups, and a test of cuts caught it at 94
 times the cost of making the groups. A search now skips all addresses that fall in one piece.
+
+## Boosts
+
+The leader's `PlanController` looks at the soonest end in an ordered set that the catalog keeps, so a region without boosts
+pays nothing. It keeps no state of its own. Its command says "this time has been reached" for up to 1,000 groups, and not
+"end this boost", so a copy that comes late spares a boost that has been renewed meanwhile. It goes through the write gate,
+as a million ends at once must not outrun the servers.
+
+A boost is asked for by its length, and the node that takes the call dates it by the region's clock. With the caller's or
+one replica's wall clock, a clock that is an hour wrong would give or take an hour. That clock used to reach the node in
+whole seconds, and now comes with the instant at which the second began.
+
+`suspended` and `boost` are inside `in_force`, which a `PUT` ignores, and not beside the caps. A `GET` can then be sent
+back as it is, and `{"suspended": true}` is still refused, where ignoring it would leave the customer online.

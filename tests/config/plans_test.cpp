@@ -181,9 +181,13 @@ TEST_F(Plans, AWriteThatChangesNothingTakesNoVersion) {
 
 TEST_F(Plans, ALateCopyOfAnIdleWriteUndoesNoLaterOne) {
   run(put("acme", "10.0.0.0/24"));
-  const wire::Command idle = batch({put("acme", "10.0.0.0/24")}, "key");
+  wire::Command idle = batch({put("acme", "10.0.0.0/24")}, "key");
+  idle.set_rules(kPresentRules);
   ASSERT_TRUE(run(idle).unchanged());
   const ConfigVersion last = run(put("acme", "10.0.0.0/24", 200 * kMbps)).version();
+  ConfigMachine restarted;
+  restore_from(*machine, restarted);
+  EXPECT_TRUE(restarted.execute(idle).replayed());
   EXPECT_TRUE(run(idle).replayed());
   EXPECT_EQ(in_force(), both(200));
   EXPECT_EQ(machine->version(), last);
