@@ -33,7 +33,8 @@ A server now sends its last eight seconds along with its last statement, and a s
 A second with over 1,024 lines is left out, which bounds the message and the replicas' memory. That second is unknown as before, and so are all of them to a replica that has restarted or missed the message.
 At first the sweep preferred them, and so missed what a new process had added to the second of the stop: `UsageTest.ARestartWithinAnySecond*` showed that.
 
-The unknown seconds after a quick start had another cause than was thought. `Recorder::log_early_part` marks the first sample as averaged, and `answer_rates` withholds that second and the next, even if both are empty. To answer for all empty averages mended that, but also covered late samples, which `Rates.SoDoSecondsThatShare*` forbids. The mark itself should be left out.
+The unknown seconds after a quick start had another cause than was thought. `Recorder::log_early_part` marks the first sample as averaged, and `answer_rates` withholds that second and the next, even if both are empty. To answer for all empty averages mended that, but also covered late samples, which `Rates.SoDoSecondsThatShare*` forbids.
+To leave that mark off an empty sample only moved the two unknown seconds one earlier. By reading, `ServerLog::amend` marks the second of the stop too. Left to try: clear that one when the first sample proves empty.
 
 | on a fake clock | before | with the last seconds | answering for empty averages |
 | --- | --- | --- | --- |
