@@ -12,4 +12,4 @@
 
 **Cost.** By reading, a source on the same router is billed at the PPP device, and so also for what the destination's cap then drops. That is as between two routers.
 
-**Not built.** The PPP device could give the card a note. But nothing tells whether a card follows, and a note does not survive compression. So, by reading, a download whose source NAT has changed to the router's own address is still free.
+**Not built.** The PPP device could give the card a note. But nothing tells whether a card follows, and a note does not survive compression. With [ports](../ports.md), a frame without a socket pays whatever its source, so source NAT frees none. The row `attach_lan0__pppoe__downloads_from_the_routers_address` passed on Debian's 6.12 in the emulator.

@@ -131,6 +131,11 @@ def pppoe(scene):
     move_member("ppp0", "ppp0")
 
 
+def downloads_from_the_routers_address(_):
+    run(["nft", "table ip hide { chain out { type filter hook postrouting priority 100; "
+         f"ip saddr {OUTSIDE[0]} ip saddr set {GATEWAYS[0]}; }}; }}"], "router")
+
+
 def move_member_into(tunnel):
     """The cards get 192.0.2.1 and 192.0.2.2."""
     make_room("lan0")

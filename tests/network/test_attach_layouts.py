@@ -134,6 +134,7 @@ TABLE = {
         (POLICED, UPLINK, lay.lan_bridge, mod.flowtable, lay.masquerading),
         (POLICED, UPLINK, mod.vlan_on_a_filtering_bridge, mod.flowtable),
         (POLICED, CARD, mod.pppoe),
+        (POLICED, CARD, mod.pppoe, mod.downloads_from_the_routers_address),
         (POLICED, UPLINK, mod.pppoe),
         (POLICED, attach("secret"), mod.macsec),
         (POLICED, UPLINK, mod.macsec),
