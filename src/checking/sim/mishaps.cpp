@@ -50,6 +50,11 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kLostFeed) lose_feed(seat, mishap.length);
     if (mishap.kind == kSlowLog) slow_log(seat, mishap.length);
     if (mishap.kind == kWallStep) fleet_.server(seat.index).step_wall_clock();
+    if (mishap.kind == kTakeover && fleet_.process(seat).state() == Process::State::kRunning) {
+      fleet_.server(seat.index).leave_will();
+      for (const FaultAction action : {FaultAction::kKill, FaultAction::kStart})
+        fleet_.apply({.action = action, .target = {seat}});
+    }
     if (mishap.kind == kTwin) start_twin(seat, mishap.length);
     if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) remove_server(seat, mishap);
     if (mishap.kind == kReplaceReplica) replace_replica(seat);

@@ -19,7 +19,8 @@ std::string_view to_string(Mishap::Kind kind) {
                               "stopped clock in a batch on",
                               "slow log to",
                               "step of the wall clock on",
-                              "too few cores for"};
+                              "too few cores for",
+                              "takeover of"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

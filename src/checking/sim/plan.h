@@ -29,6 +29,7 @@ struct Mishap {
     kSlowLog,   // A replica's log comes at a third of the speed, as over a congested TCP connection.
     kWallStep,  // A server's wall clock is set ahead.
     kFewCores,  // The nodes have only `cores` between them. Their code must take time.
+    kTakeover,  // A server is killed, and its next process starts at once from its estate.
   };
 
   Kind kind = Kind::kSlowDisk;

@@ -194,7 +194,21 @@ Plan downloads_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan takeovers_plan(std::uint64_t seed) {
+  Plan plan = loads_plan(seed);
+  Random random(seed, 58);
+  plan.conditions.keeps_estates = true;
+  plan.conditions.workers.count = one_of(random, {0U, 1U, 2U});
+  for (TrueTime at = 200ms; at < plan.scenario.duration - 3s; at += random_span(random, 20ms, 1s)) {
+    Mishap& takeover = plan.mishaps.emplace_back(Mishap{.kind = Mishap::Kind::kTakeover, .at = at});
+    for (const std::uint16_t server : random_carriers(random, plan.scenario.servers))
+      takeover.target.nodes.push_back(server_id(server));
+  }
+  return plan;
+}
+
 Plan plan_of(std::uint64_t seed, Family family) {
+  if (family == Family::kTakeovers) return takeovers_plan(seed);
   if (family == Family::kDownloads) return downloads_plan(seed);
   if (family == Family::kZones) return zones_plan(seed);
   if (family == Family::kShapes) return shapes_plan(seed);

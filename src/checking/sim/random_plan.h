@@ -27,6 +27,8 @@ enum class Family : std::uint8_t {
   kZones,
   // TCP that backs off fills the probe's cap of 1 to 100 Gbps, sometimes beside UDP. Nothing fails.
   kDownloads,
+  // The plans of kLoads, in whose first seconds standbys keep taking over.
+  kTakeovers,
 };
 
 // A region, its traffic and its faults. It ends with every fault repaired, unless it says otherwise.

@@ -30,6 +30,8 @@ ServerProcess::ServerProcess(World& world, Network& network, Identity identity,
 void ServerProcess::boot(Instant now, std::uint64_t seed) {
   disk.start(seed);
   const Workers& workers = world().conditions.workers;
+  // Only the pages that it uses are ever touched.
+  if (world().conditions.keeps_estates) estate_.reset(static_cast<Estate*>(calloc(1, sizeof(Estate))), free);
   node_.emplace(now,
                 ServerOptions{.id = identity().name,
                               .seeds = seed_names(),
@@ -37,6 +39,7 @@ void ServerProcess::boot(Instant now, std::uint64_t seed) {
                               .disk = disk,
                               .workers = workers.count,
                               .never_hold = workers.never_hold,
+                              .estate = estate_.get(),
                               .shards = world().conditions.shards},
                 static_cast<Outbox&>(*this));
   if (const auto handover = std::exchange(handover_, std::nullopt))
@@ -46,6 +49,11 @@ void ServerProcess::boot(Instant now, std::uint64_t seed) {
 void ServerProcess::end_stop(Instant now) {
   handover_ = node_->hand_over(now);
   if (handover_) world().trace("{} leaves a handover", identity().address);
+  stopped_at_ = world().now();
+}
+
+void ServerProcess::leave_will() {
+  handover_ = read_will(now(), *estate_, [this](CapId cap) { return &node_->bucket(cap); }).handover;
   stopped_at_ = world().now();
 }
 

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "node/estate.h"
 #include "node/server_node.h"
 #include "packet/header.h"
 #include "sim/core.h"
@@ -30,6 +32,9 @@ class ServerProcess final : public Process {
   // A pause that falls between admitting a batch and sending it, or after `patience` if no batch comes.
   void pause_in_next_batch(Duration patience);
   void pause_machine_in_next_batch(Duration patience);
+
+  // For the next process. Kill this one at once.
+  void leave_will();
 
   void step_wall_clock();
   void resume() override;
@@ -87,6 +92,7 @@ class ServerProcess final : public Process {
   void trace_state(Instant now);
 
   Observer stepped_;
+  std::shared_ptr<Estate> estate_;
   std::optional<ServerNode> node_;
   std::optional<std::string> handover_;  // Of the last process, which stopped at `stopped_at_`.
   TrueTime stopped_at_{};

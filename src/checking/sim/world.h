@@ -106,6 +106,7 @@ struct Conditions {
   // that was not measured. `sim run` turns it on, and so should whatever reads those figures. No journal
   // entry covers it.
   bool meter_cpu = false;
+  bool keeps_estates = false;  // Servers do, as for a standby.
 };
 
 struct TraceOptions {
