@@ -160,6 +160,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
   KernelPlane plane(program, kernel, queues);
   estate->data_plane = plane.id();
   if (predecessor.exists()) {
+    attachment.stand_by();
     TIDEGATE_ASSIGN(const bool has_outlasted, predecessor.outlast(file, entry, host, process, plane));
     if (!has_outlasted) return absl::OkStatus();
   }

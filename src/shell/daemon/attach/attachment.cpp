@@ -6,6 +6,7 @@
 #include <net/if.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
 #include <unistd.h>
 
 #include "base/status.h"
@@ -75,6 +76,7 @@ absl::Status Attachment::prepare(bool has_predecessor) {
   }
   TIDEGATE_ASSIGN(firewall_changes_,
                   netlink::subscribe(NETLINK_NETFILTER, 1U << (NFNLGRP_NFTABLES - 1U), "nftables"));
+  started_ = required(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd");
   TIDEGATE_TRY(watch_.start());
   TIDEGATE_TRY(read_layout());
 
@@ -304,13 +306,18 @@ absl::Status Attachment::open_barrier() {
   return absl::OkStatus();
 }
 
-// It does all that it can, and returns the first failure that leaves the server unready.
-absl::Status Attachment::attach_all(Faults& faults) {
+absl::Status Attachment::catch_up() {
   netlink::discard_notices(changes_);
   if (filter_changes_) netlink::discard_notices(filter_changes_);
   netlink::discard_notices(firewall_changes_);
   absl::Status status = read_layout();
   status.Update(publish_facts());
+  return status;
+}
+
+// It does all that it can, and returns the first failure that leaves the server unready.
+absl::Status Attachment::attach_all(Faults& faults) {
+  absl::Status status = catch_up();
   status.Update(place_programs(find_ways_round(faults), faults));
   status.Update(xdp_.update());
   if (!has_begun_) status.Update(xdp_.detach_others());
@@ -359,7 +366,8 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
   std::array inputs = {pollfd{.fd = watch_.route_changes().get(), .events = POLLIN},
                        pollfd{.fd = changes_.get(), .events = POLLIN},
                        pollfd{.fd = is_whole_ ? filter_changes_.get() : -1, .events = POLLIN},
-                       pollfd{.fd = firewall_changes_.get(), .events = POLLIN}};
+                       pollfd{.fd = firewall_changes_.get(), .events = POLLIN},
+                       pollfd{.fd = started_.get(), .events = POLLIN}};
   const Duration gap = kCheckGap + std::ssize(layout_.ports) * kGapForEachPort;
   const timespec patience = to_timespec(kCheckGap);
   Instant check_due = local_now() + gap;
@@ -377,8 +385,28 @@ void Attachment::wait_for_change(const std::stop_token& stop) {
   }
 }
 
+void Attachment::start() {
+  eventfd_write(started_.get(), 1);
+  if (!thread_.joinable()) stand_by();
+}
+
+// Reading the devices waits for a lock that a dying daemon soon takes, to remove its TAPs.
+void Attachment::await_start(const std::stop_token& stop) {
+  std::optional<DeviceSet> closed;
+  Faults unheeded;
+  for (eventfd_t count = 0; eventfd_read(started_.get(), &count) != 0; wait_for_change(stop)) {
+    if (stop.stop_requested()) return;
+    closed = catch_up().ok() ? std::optional(find_ways_round(unheeded)) : std::nullopt;
+    unheeded.clear();
+    program_.shared->billing_doubts = 0;  // Those are the running daemon's to have.
+  }
+  started_ = Fd();
+  if (closed) place_programs(*closed, unheeded).IgnoreError();
+}
+
 void Attachment::follow_changes(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "devices");
+  await_start(stop);
   for (; !stop.stop_requested(); wait_for_change(stop)) {
     Faults faults;
     const Instant start = local_now();

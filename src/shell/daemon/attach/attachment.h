@@ -33,8 +33,11 @@ class Attachment {
   // After that: whether packets may have got round a port while no daemon ran.
   [[nodiscard]] bool has_been_open() const;
 
+  // From now on it follows the devices, so that start() need not read them before it places the programs.
+  void stand_by() { thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this)); }
+
   // From now on it keeps trying whatever fails.
-  void start() { thread_ = std::jthread(std::bind_front(&Attachment::follow_changes, this)); }
+  void start();
   void stop() { thread_ = {}; }
 
   // For a daemon that has stopped, and has no successor. A port that came back with its old index and no
@@ -70,11 +73,13 @@ class Attachment {
   [[nodiscard]] absl::Status keep_first(const Hook& hook, Duty duty);
   [[nodiscard]] absl::Status place_programs(const DeviceSet& closed, Faults& faults);
   [[nodiscard]] absl::Status open_barrier();
+  [[nodiscard]] absl::Status catch_up();
   [[nodiscard]] absl::Status attach_all(Faults& faults);
   [[nodiscard]] bool is_first_on(int device) const;
   [[nodiscard]] bool is_still_first();
   [[nodiscard]] bool has_new_stray();
   void wait_for_change(const std::stop_token& stop);
+  void await_start(const std::stop_token& stop);
   void follow_changes(const std::stop_token& stop);
 
   const Program& program_;
@@ -104,6 +109,7 @@ class Attachment {
   Fd changes_;         // Readable when a device or an address has changed.
   Fd filter_changes_;  // Only at clsact.
   Fd firewall_changes_;
+  Fd started_;           // An eventfd, until the thread has seen it.
   std::jthread thread_;  // Attaching waits for the kernel's locks, which the control thread must not.
 };
 

@@ -142,6 +142,7 @@ void EarlierMemory::fence() {
 
 const Bucket* EarlierMemory::bucket_of(CapId cap) {
   Maps& maps = daemons_.begin()->second;
+  if (cap / kPageCaps >= maps.each_page.size()) maps.open_pages();
   if (cap / kPageCaps >= maps.each_page.size()) return nullptr;
   std::shared_ptr<CapPage>& page = maps.lanes[cap / kPageCaps];
   if (!page) page = map_array<CapPage>(maps.each_page[cap / kPageCaps]);

@@ -132,11 +132,11 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
     if (has_asked_ || node.status(now).applied_version == 0 || node.next_deadline() <= now ||
         !plane.prepare())
       continue;
-    if (!service_.is_standby()) {
-      refusal_.Update(ask_to_stop(file, entry, node.region(), plane));
-    } else if (!is_ready && estate_ && plane.find_earlier(estate_->data_plane)) {
-      is_ready = write(line_, {.kind = Header::kIsReady});
+    if (!is_ready && estate_ && plane.find_earlier(estate_->data_plane)) {
+      std::ignore = read_will_from(plane);  // So that its memory is mapped when time counts.
+      is_ready = !service_.is_standby() || write(line_, {.kind = Header::kIsReady});
     }
+    if (!service_.is_standby()) refusal_.Update(ask_to_stop(file, entry, node.region(), is_ready));
   }
   host.loop().forget(line_);
   TIDEGATE_TRY(refusal_);
@@ -151,13 +151,12 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
 }
 
 absl::Status Predecessor::ask_to_stop(const RegionFile& file, const RegionFile::Server& entry,
-                                      const Region& region, DataPlane& plane) {
+                                      const Region& region, bool can_inherit) {
   TIDEGATE_TRY(check_ports(entry, region));
   // On trial, this process needs only the table.
   if (gives_up_at_ != kNever && !(file.trial && is_fed_)) return absl::OkStatus();
   service_.become_main();
-  const bool needs_no_more = estate_ && plane.find_earlier(estate_->data_plane);
-  has_asked_ = write(line_, {.kind = Header::kStop}, needs_no_more ? kAtOnce : "");
+  has_asked_ = write(line_, {.kind = Header::kStop}, can_inherit ? kAtOnce : "");
   return absl::OkStatus();
 }
 
@@ -213,6 +212,11 @@ bool Predecessor::has_gone(Duration patience) const {
   return poll(&state, 1, static_cast<int>(patience / 1ms)) > 0;
 }
 
+Will Predecessor::read_will_from(DataPlane& plane) const {
+  const Instant its_now = estate_->clock_origin + (local_now() - clock_origin());
+  return read_will(its_now, estate_->estate, std::bind_front(&DataPlane::earlier_bucket, &plane));
+}
+
 absl::StatusOr<std::jthread> Predecessor::succeed(const RegionFile& file, NodeId self, ServerHost& host,
                                                   const Faults* faults, DataPlane& plane) {
   if (!estate_) {
@@ -235,8 +239,7 @@ absl::StatusOr<std::jthread> Predecessor::succeed(const RegionFile& file, NodeId
   // As late as can be, since what it has paid for flows until then.
   if (plane.find_earlier(estate_->data_plane)) {
     plane.fence_earlier();
-    const Instant its_now = estate_->clock_origin + (local_now() - clock_origin());
-    host.inherit(read_will(its_now, estate_->estate, std::bind_front(&DataPlane::earlier_bucket, &plane)));
+    host.inherit(read_will_from(plane));
   }
   return std::jthread([this, await_disk, &host, &plane](const std::stop_token& stop) {
     await_disk(stop);

@@ -53,10 +53,11 @@ class Predecessor final : public Outbox {
 
   void take(Message& message, const RegionFile& file, const RegionFile::Server& entry, ServerHost& host);
   [[nodiscard]] absl::Status ask_to_stop(const RegionFile& file, const RegionFile::Server& entry,
-                                         const Region& region, DataPlane& plane);
+                                         const Region& region, bool can_inherit);
   [[nodiscard]] absl::Status check_ports(const RegionFile::Server& entry, const Region& region) const;
   [[nodiscard]] bool is_cut_short(Instant now);
   [[nodiscard]] ThreadState read_state() const;
+  [[nodiscard]] Will read_will_from(DataPlane& plane) const;
   [[nodiscard]] bool kill() const;
   [[nodiscard]] bool has_gone(Duration patience) const;
 
