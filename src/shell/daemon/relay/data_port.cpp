@@ -14,6 +14,14 @@ constexpr std::size_t kMostReleased = 512;
 // ARP and uncapped packets use no share, so they need not leave before one ends.
 constexpr Duration kUnpaidPatience = 1s;
 
+// By a full cap if the packet has one, and otherwise by its smallest.
+Shedder::Sample sample_of(const Datagram& datagram, std::uint32_t length, const BacklogDebt::Caps& caps) {
+  const BacklogDebt::Cap& cap =
+      *std::ranges::min_element(caps, {}, [](const auto& one) { return std::pair(!one.is_busy, one.even_share); });
+  return {ShedKey::of(datagram.bytes, direction_of(cap.id)),
+          length / std::max(1.0, static_cast<double>(cap.even_share)), cap.is_busy};
+}
+
 }  // namespace
 
 DataPort::DataPort(const DataSocket& socket, ServerHost& host, std::size_t worker)
@@ -42,7 +50,10 @@ void DataPort::serve() {
 Instant DataPort::send_released(Instant now) {
   if (host_.reminders().nap_if_in_doubt()) return now;
   release(now);
-  return send(now);
+  now = send(now);
+  if (!shedder_.is_due(now) || !shedder_.review(now, reader_.socket_state())) return now;
+  reader_.set_rules(shedder_.rules());
+  return local_now();
 }
 
 Instant DataPort::read() {
@@ -56,7 +67,7 @@ Instant DataPort::read() {
 void DataPort::admit(Instant now) {
   reader_.hand_in(counters_);
   pass_discovery(now);
-  if (reader_.backlog().is_behind()) shed(now);
+  if (reader_.backlog().is_behind() || shedder_.is_active()) shed(now);
   PacketBatch& batch = reader_.packets();
   choose_hops(batch);
   drop_undeliverable(now);
@@ -70,21 +81,24 @@ void DataPort::admit(Instant now) {
   }
 }
 
-// A cap whose packets go here looks less full to its owner, so it is shed until it no longer is.
+// Tells the shedder of the batch, and drops what its rules have come too late for.
 void DataPort::shed(Instant now) {
+  if (!shedder_.is_active()) shedder_.begin(now, reader_.socket_state());
   PacketBatch& batch = reader_.packets();
   groups_.resize(batch.headers.size());
   worker_.classify(batch.headers, groups_);
   std::size_t kept = 0;
   for (std::size_t i = 0; i < groups_.size(); ++i) {
-    if (reader_.backlog().sheds(batch.headers[i].unread_ms * 1ms) &&
-        std::ranges::any_of(worker_.enforced_caps(groups_[i]), &BacklogDebt::Cap::is_busy)) {
+    const BacklogDebt::Caps caps = worker_.enforced_caps(groups_[i]);
+    if (!caps.empty() && shedder_.note(now, sample_of(batch.datagrams[i], groups_[i].length, caps)) &&
+        reader_.backlog().sheds(batch.headers[i].unread_ms * 1ms)) {
       worker_.count_lost(now, batch.headers[i], PacketOutcomes::kUnsent);
     } else {
       batch.datagrams[kept] = batch.datagrams[i];
       batch.headers[kept++] = batch.headers[i];
     }
   }
+  shedder_.count(groups_.size(), groups_.size() - kept);
   counters_.cancelled.add(groups_.size() - kept);
   batch.resize(kept);
 }

@@ -72,6 +72,7 @@ class DataPort {
   KernelBacklog backlog_{writer_, worker_};
   TooBigReplies too_big_replies_;
   ReadPacer pacer_;
+  Shedder shedder_;
 
   // The batch in hand.
   std::vector<Charge> groups_;

@@ -70,6 +70,18 @@ Duration DataReader::newest_age() const {
   return packets_.headers.empty() ? 0ms : packets_.headers.back().unread_ms * 1ms;
 }
 
+Shedder::Socket DataReader::socket_state() const {
+  return {backlog_.is_behind(), was_full_ ? newest_age() : 0ms, datagrams_overflowed(socket_.inlet)};
+}
+
+// Rules that cannot be replaced would go on dropping what no longer needs it.
+void DataReader::set_rules(std::span<const ShedRule> rules) {
+  *socket_.filtered_until = kNever;
+  if (!rules.empty() && set_shed_rules(socket_.inlet, rules)) return;
+  std::ignore = set_shed_rules(socket_.inlet, {});
+  *socket_.filtered_until = local_now();
+}
+
 void DataReader::follow_backlog() {
   const std::size_t limit = backlog_.limit();
   was_full_ ? backlog_.note_read(local_now(), newest_age(), receive_buffer_of(socket_.inlet).used, capacity_)

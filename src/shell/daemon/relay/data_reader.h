@@ -9,6 +9,7 @@
 #include "daemon/packet_counters.h"
 #include "daemon/relay/data_socket.h"
 #include "daemon/relay/packet_batch.h"
+#include "daemon/relay/shedder.h"
 #include "daemon/relay/socket_backlog.h"
 #include "net/datagram_batch.h"
 #include "node/neighbour_gate.h"
@@ -25,6 +26,8 @@ class DataReader {
   std::size_t read(std::size_t longest_datagram);
   [[nodiscard]] bool was_full() const { return was_full_; }
   [[nodiscard]] const SocketBacklog& backlog() const { return backlog_; }
+  [[nodiscard]] Shedder::Socket socket_state() const;
+  void set_rules(std::span<const ShedRule> rules);
 
   // No datagram was waiting at that time.
   void note_empty(Instant time) { empty_at_ = time; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -19,6 +20,9 @@ struct DataSocket {
   std::shared_ptr<const std::vector<NextHop>> next_hops;
 
   std::size_t inner_mtu = kSafeInnerMtu;
+
+  // The kernel counts what the Shedder's rules drop with the datagrams that have a wrong checksum.
+  std::shared_ptr<std::atomic<Instant>> filtered_until = std::make_shared<std::atomic<Instant>>(kLongAgo);
 };
 
 // Whether a datagram for `next_hop` would arrive at this server's own data port, `listen`.

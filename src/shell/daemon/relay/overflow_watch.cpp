@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "net/clock.h"
 #include "net/datagram_batch.h"
 
 namespace tidegate {
@@ -44,7 +45,11 @@ std::uint32_t OverflowWatch::dropped_at_sockets() const {
 }
 
 void OverflowWatch::hand_in(PacketCounters& counters) {
-  if (std::exchange(has_begun_, true) && dropped_at_sockets() == dropped_) return;
+  const Instant last = std::exchange(looked_at_, local_now());
+  const std::uint32_t so_far = dropped_at_sockets();
+  if (last != kNever && so_far == dropped_) return;
+  if (std::ranges::any_of(sockets_, [&](const DataSocket& one) { return one.filtered_until->load() >= last; }))
+    return counters.overflowed.add(so_far - std::exchange(dropped_, so_far));
   // The namespace's two readings enclose the sockets' two, so that an overflow in progress is in both counts.
   const std::optional<std::uint64_t> before = std::exchange(namespace_overflows_, read_namespace_overflows());
   const std::uint32_t dropped = dropped_at_sockets() - dropped_;

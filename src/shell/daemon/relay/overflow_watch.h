@@ -27,7 +27,7 @@ class OverflowWatch {
   std::span<const DataSocket> sockets_;
   std::uint32_t dropped_ = 0;                         // The sum of the sockets' counters, which wraps.
   std::optional<std::uint64_t> namespace_overflows_;  // Read just before `dropped_`.
-  bool has_begun_ = false;
+  Instant looked_at_ = kNever;
 };
 
 }  // namespace tidegate
