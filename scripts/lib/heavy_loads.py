@@ -93,4 +93,15 @@ def flood(folder, _judge, cores, load, seed, seconds):
     region.write(folder)
 
 
+def ease(folder, at_ms, part):
+    """From that time on, only about that part of a written scenario's destinations get their traffic."""
+    with open(folder / "traffic.csv") as file:
+        rows = list(csv.DictReader(file))
+    for row in rows:
+        if random.Random(row["dst"]).random() >= part:
+            row["end_ms"] = min(row["end_ms"], at_ms, key=float)
+    write_table(folder / "traffic.csv", " ".join(rows[0]),
+                [row.values() for row in rows if float(row["start_ms"]) < float(row["end_ms"])])
+
+
 WORKLOADS = {"fleet": fleet, "zone": zone, "small-caps": small_caps, "flood": flood}

@@ -283,12 +283,15 @@ Instant Policer::serve_first(Instant now, Queue& queue) {
       return now;
     }
     granted.tokens.clear();
+    granted.until = kNever;
     granted.marked = false;
   }
   packet.marked |= granted.marked;
   const Instant next = try_pay(now, queue.path, packet, granted.tokens);
   if (next == now) {
     tokens_.note_use(packet);
+    if (ticket >= token_ends_.size()) token_ends_.resize(ticket + 1);
+    token_ends_[ticket] = granted.until;
     finish(ticket, packet.marked ? Verdict::kMark : Verdict::kForward);
   } else if (now >= hold_ends(queue.path, packet) || would_leave_hole(now, packet)) {
     drop(ticket, slowest(now, queue.path, packet));

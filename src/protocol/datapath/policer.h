@@ -52,6 +52,10 @@ class Policer {
   // Packets that have not left by then must be dropped.
   [[nodiscard]] Instant send_deadline() const { return flight_.deadline(); }
 
+  // Its parts: see Flight. The ticket is that of a packet which the last release() has passed.
+  [[nodiscard]] const Flight& flight() const { return flight_; }
+  [[nodiscard]] Instant token_end(Ticket ticket) const { return token_ends_[ticket]; }
+
   // What admit() and release() let pass has left, or has been dropped.
   void sent(Instant now);
 
@@ -134,6 +138,7 @@ class Policer {
   Flight shadow_flight_;  // Lands at once.
   Timers<QueueKey> timers_;
   std::vector<Decision> released_;
+  std::vector<Instant> token_ends_;  // By ticket.
   // Held packets that shadow caps are to judge, unless they are dropped first.
   absl::flat_hash_map<Ticket, std::pair<PacketHeader, Charge>> unmeasured_;
   std::vector<Duration> answer_times_;  // By shard.

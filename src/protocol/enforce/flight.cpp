@@ -29,12 +29,17 @@ bool Flight::try_spend(Instant now, const Ladder& ladder, std::span<Allowance* c
   for (Token* const token : tokens) {
     token->bytes -= length;
     tokens_until_ = std::min(tokens_until_, token->until);
+    last_token_until_ = std::max(last_token_until_, token->until);
   }
   return true;
 }
 
-Instant Flight::deadline() const {
-  Instant deadline = tokens_until_;
+Instant Flight::last_deadline() const {
+  return empty() || !payments_.empty() ? slices_deadline() : last_token_until_;
+}
+
+Instant Flight::slices_deadline() const {
+  Instant deadline = kNever;
   for (const Payment& payment : payments_) {
     const Duration margin = payment.payment.margin;
     deadline = std::min(deadline, margin > 0s ? payment.held_until - margin
@@ -47,6 +52,7 @@ void Flight::land(Instant time) {
   for (const Payment& payment : payments_) payment.payer->settle(payment.payment, time);
   payments_.clear();
   tokens_until_ = kNever;
+  last_token_until_ = kLongAgo;
 }
 
 }  // namespace tidegate

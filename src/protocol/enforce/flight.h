@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -24,7 +25,12 @@ class Flight {
                                std::span<Token* const> tokens, std::uint32_t length);
 
   // Packets that have not left by then must be dropped: what paid for them will have run out.
-  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] Instant deadline() const { return std::min(slices_deadline(), tokens_until_); }
+
+  // For a sender that keeps the end of each packet's own tokens: the deadline that holds beside that, and the
+  // time after which it can send none of them.
+  [[nodiscard]] Instant slices_deadline() const;
+  [[nodiscard]] Instant last_deadline() const;
 
   [[nodiscard]] bool empty() const { return payments_.empty() && tokens_until_ == kNever; }
 
@@ -40,6 +46,7 @@ class Flight {
 
   std::vector<Payment> payments_;
   Instant tokens_until_ = kNever;
+  Instant last_token_until_ = kLongAgo;
 };
 
 }  // namespace tidegate

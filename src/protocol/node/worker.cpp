@@ -267,7 +267,7 @@ Decision Worker::hold(Instant now, PacketHeader header, const Charge& charge, Ov
   const std::size_t own = held_.size_of(customers);
   const bool is_flooding =
       own >= HoldQuota::of_tickets(held_.size()) ||
-      (waits && header.is_tcp() && held_.bytes() > tuning::kMostHeldBytes) ||
+      (waits && header.is_tcp() && held_.bytes() > most_held_bytes_) ||
       ((line == nullptr || must_defer(now, *line)) &&
        !quota_.has_place(now, own, held_.size(), kMaxHeldPackets - requests_.write_available()));
   // A full lane that keeps no queue is busy with the one that it has inherited.
@@ -305,16 +305,16 @@ void Worker::defer(Instant now, Ticket ticket, Overflows overflowed) {
                   packet.came_at});
 }
 
-Instant Worker::send_deadline(Heed heed) const {
-  const Instant until = paid_until();
+Instant Worker::send_deadline(Heed heed, Instant own) const {
+  const Instant until = paid_until(own);
   if (until == kNever) return kNever;
-  return heed(until) ? paid_until() : kLongAgo;
+  return heed(until) ? paid_until(own) : kLongAgo;
 }
 
-Instant Worker::paid_until() const {
-  if (deadline_ != kNever && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
+Instant Worker::paid_until(Instant own) const {
+  if (has_payments_ && revocations_ != lanes_.buckets().revocations()) return kLongAgo;
   return std::min(
-      {deadline_, holds_end_, used_credit_ ? policer_.worker_credit().deadline() : kNever, table_deadline()});
+      {own, slices_deadline_, used_credit_ ? policer_.worker_credit().deadline() : kNever, table_deadline()});
 }
 
 // A later word that the table is current says nothing of the table that this batch went by.
@@ -338,9 +338,9 @@ void Worker::sent(Instant now) {
   outcomes_.land();
   batches_.store(batches_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
   replies_sent_.store(replies_taken_, std::memory_order_release);
-  used_credit_ = false;
+  used_credit_ = has_payments_ = false;
   table_version_ = table_version();
-  deadline_ = holds_end_ = trusts_table_until_ = kNever;
+  slices_deadline_ = leave_by_ = trusts_table_until_ = kNever;
 }
 
 void Worker::count_unsent(const PacketHeader& header) { outcomes_.withdraw(header, charge_of(header)); }

@@ -75,7 +75,14 @@ class Worker {
 
   // What has passed in this batch must have left by then, or be dropped. Ask last of all before each send:
   // only a reminder can show that the clock has stood still.
-  [[nodiscard]] Instant send_deadline(Heed heed) const;
+  [[nodiscard]] Instant send_deadline(Heed heed) const { return send_deadline(heed, leave_by()); }
+
+  // The same for some of those packets, so that one old token does not cost a whole batch. `own` is the
+  // earliest of their leave_by(), which is the end of a packet's hold or token. Without a ticket it is the
+  // batch's earliest. A ticket is one that release() has passed, and holds until the next admit().
+  [[nodiscard]] Instant send_deadline(Heed heed, Instant own) const;
+  [[nodiscard]] Instant leave_by() const { return leave_by_; }
+  [[nodiscard]] Instant leave_by(Ticket ticket) const { return leave_by_ticket_[ticket]; }
 
   // How many of these packets, from the first, one system call may send. At least one.
   [[nodiscard]] std::size_t fit_in_one_call(std::span<const Charge> charges) const {
@@ -126,6 +133,9 @@ class Worker {
   static constexpr Duration kIdleBatchGap = 4ms;
   void promise_batches() { always_polls_ = true; }
 
+  // Of TCP that waits for lanes. An owner with the memory may allow more, for slices over 12 Gbps.
+  void hold_up_to(std::size_t bytes) { most_held_bytes_ = bytes; }
+
  private:
   friend class WorkerCoordinator;
 
@@ -142,8 +152,9 @@ class Worker {
   struct Reply {
     Decision decision;
     bool is_unjudged = false;  // It is dropped, and no cap has counted that.
-    Instant deadline;
-    std::uint64_t revocations = 0;  // A later one voids the deadline.
+    Instant slices_deadline;
+    Instant token_end;
+    std::uint64_t revocations = 0;  // A later one voids both.
     Instant decided_at;
   };
 
@@ -164,7 +175,8 @@ class Worker {
 
   void begin(Instant now);
   void look_for_stall(Instant now);
-  [[nodiscard]] Instant paid_until() const;
+  [[nodiscard]] Instant paid_until(Instant own) const;
+  void note_leave_by(Ticket ticket, Instant time);
   [[nodiscard]] Instant table_deadline() const;
   void admit(Instant now, std::span<const PacketHeader> packets, std::span<const Charge> charges,
              std::span<Decision> decisions, std::uint32_t charged_at);
@@ -204,6 +216,8 @@ class Worker {
   Quiescence::Reader reader_;
   LanePolicer policer_;
   HeldLines held_;
+  std::unique_ptr<Instant[]> leave_by_ticket_ = std::make_unique_for_overwrite<Instant[]>(kMaxHeldPackets);
+  std::size_t most_held_bytes_ = tuning::kMostHeldBytes;
   HoldQuota quota_;
   std::unique_ptr<TalkerSampler> talkers_;
   PacketOutcomes outcomes_;
@@ -218,12 +232,13 @@ class Worker {
   // The batch in hand.
   bool in_batch_ = false;
   bool used_credit_ = false;
-  Instant holds_end_ = kNever;           // Of the packets that it has released.
+  Instant leave_by_ = kNever;
   Instant trusts_table_until_ = kNever;  // To say which packets have no cap, if it does at all.
   std::uint64_t table_revocations_ = 0;  // As it began.
   std::uint32_t table_version_ = 0;      // As the last batch ended.
-  Instant deadline_ = kNever;
-  std::uint64_t revocations_ = 0;  // Of the first reply that set it.
+  Instant slices_deadline_ = kNever;
+  bool has_payments_ = false;      // That the control thread has made.
+  std::uint64_t revocations_ = 0;  // As of the first.
   std::uint64_t replies_taken_ = 0;
   std::size_t steps_left_ = 0;  // Of one release().
 

@@ -181,7 +181,10 @@ void WorkerCoordinator::release(Instant now) {
   policer_.release(now, released_);
   for (const Decision& decision : released_) {
     held_.remove(decision.ticket);
-    answers_.push_back({holders_[decision.ticket], serves(now) ? decision.verdict : Verdict::kDrop});
+    Answer& answer = answers_.emplace_back(Answer{holders_[decision.ticket]});
+    if (!passes(decision.verdict) || !serves(now)) continue;
+    answer.verdict = decision.verdict;
+    answer.token_end = policer_.token_end(decision.ticket);
   }
   reply(now);
 }
@@ -222,12 +225,12 @@ void WorkerCoordinator::sent_here(Instant now) {
 
 void WorkerCoordinator::reply(Instant now) {
   if (answers_.empty() && !policer_.has_departures()) return;
-  const Instant deadline = policer_.send_deadline();
+  const Instant deadline = policer_.flight().slices_deadline();
   if (policer_.has_departures()) {
     if (flying_ == flights_.size()) flights_.emplace_back();
     InFlight& flight = flights_[flying_++];
     policer_.take_off(flight.departure);
-    flight.deadline = deadline;
+    flight.deadline = flight.departure.flight.last_deadline();
     flight.replies.assign(workers_.size(), 0);
     for (const Answer& answer : answers_) {
       ++replies_[answer.holder.worker];
@@ -236,9 +239,9 @@ void WorkerCoordinator::reply(Instant now) {
   } else {
     for (const Answer& answer : answers_) ++replies_[answer.holder.worker];
   }
-  for (const auto& [holder, verdict, is_unjudged] : answers_)
+  for (const auto& [holder, verdict, is_unjudged, token_end] : answers_)
     workers_[holder.worker]->replies_.push(
-        {{verdict, holder.ticket}, is_unjudged, deadline, lanes_.buckets().revocations(), now});
+        {{verdict, holder.ticket}, is_unjudged, deadline, token_end, lanes_.buckets().revocations(), now});
   answers_.clear();
 }
 

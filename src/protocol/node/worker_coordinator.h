@@ -85,6 +85,7 @@ class WorkerCoordinator {
     WorkerTicket holder;
     Verdict verdict = Verdict::kDrop;
     bool is_unjudged = false;
+    Instant token_end = kNever;
   };
   struct InFlight {
     Policer::Departure departure;

@@ -65,10 +65,16 @@ Decision Worker::take_reply(Instant now, const Reply& reply, bool is_prompt) {
   if (drop_if_overdue(now, leave_by, charge)) return {Verdict::kDrop, reply.decision.ticket};
   if (!is_prompt && drop_if_regrouped(packet.header, charge)) return {Verdict::kDrop, reply.decision.ticket};
   outcomes_.pass(packet.header, charge);
-  holds_end_ = std::min(holds_end_, leave_by);
-  if (deadline_ == kNever) revocations_ = reply.revocations;
-  deadline_ = std::min(deadline_, reply.deadline);
+  note_leave_by(reply.decision.ticket, std::min(leave_by, reply.token_end));
+  if (!has_payments_) revocations_ = reply.revocations;
+  has_payments_ |= std::min(reply.slices_deadline, reply.token_end) != kNever;
+  slices_deadline_ = std::min(slices_deadline_, reply.slices_deadline);
   return reply.decision;
+}
+
+void Worker::note_leave_by(Ticket ticket, Instant time) {
+  leave_by_ticket_[ticket] = time;
+  leave_by_ = std::min(leave_by_, time);
 }
 
 // For replies that all answer packets of the admission that wrote `decisions`.
@@ -126,7 +132,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
       ruling.verdict = Verdict::kDrop;
     if (passes(ruling.verdict)) {
       outcomes_.pass(header, charge);
-      holds_end_ = std::min(holds_end_, leave_by);
+      note_leave_by(ticket, leave_by);
       if (header.is_tcp()) line.side_traffic.count_passed_tcp(header.length);
     }
     held_.remove(ticket);
@@ -138,7 +144,7 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
 // A lane's queue drops at its head, by age. So it needs to know neither the lane's rate nor what other lines
 // and workers hold. It leaves half of the tickets to packets that have no lane.
 bool Worker::may_wait_on(Instant now, HeldLines::Packet& packet) {
-  if (held_.size() > kMaxHeldPackets / 2 || held_.bytes() > tuning::kMostHeldBytes) return false;
+  if (held_.size() > kMaxHeldPackets / 2 || held_.bytes() > most_held_bytes_) return false;
   if (now < packet.came_at + tuning::kTcpQueue) return true;
   packet.is_spared = packet.is_spared ||
                      (!packet.header.is_tcp() && packet.line->side_traffic.try_spare(packet.header.length));

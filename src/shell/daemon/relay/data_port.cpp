@@ -39,7 +39,7 @@ void DataPort::serve() {
   Instant turn_end = kNever;
   Instant now;
   do {
-    // A batch of their own, so that new packets do not share the short deadline of their tokens.
+    // A batch of their own, as their tokens have little time left.
     now = send_released(read());
     turn_end = std::min(turn_end, now + kTurnLength);
     admit(now);
@@ -75,6 +75,7 @@ void DataPort::admit(Instant now) {
   node_ != nullptr ? node_->admit(now, batch.headers, decisions_)
                    : worker_.admit(now, batch.headers, decisions_);
   for (std::size_t i = 0; i < decisions_.size(); ++i) {
+    batch.datagrams[i].leave_by = worker_.leave_by();
     if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], batch.headers[i], decisions_[i].verdict);
     if (decisions_[i].verdict == Verdict::kHold)
       hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
@@ -202,7 +203,7 @@ void DataPort::release(Instant now) {
       worker_.count_unsent(copy.header);
       counters_.cancelled.add(1);
     } else {
-      pass({copy.bytes, copy.onward}, copy.header, decision.verdict);
+      pass({copy.bytes, copy.onward, worker_.leave_by(decision.ticket)}, copy.header, decision.verdict);
       leaving_.push_back(std::move(copy));  // Moving a vector leaves its bytes where they are.
     }
   }
@@ -211,10 +212,12 @@ void DataPort::release(Instant now) {
 // Returns how many the kernel took.
 std::size_t DataPort::send_in_one_call(std::span<const Datagram> datagrams) {
   const auto wait = [&](Instant until) { return host_.reminders().sleep_until_read(until); };
-  const Instant deadline = worker_.send_deadline(wait);
-  const auto revoked = [&] { return worker_.send_deadline(wait) < deadline; };
+  const Instant leave_by = std::ranges::min(datagrams, {}, &Datagram::leave_by).leave_by;
+  const Instant deadline = worker_.send_deadline(wait, leave_by);
+  const auto revoked = [&] { return worker_.send_deadline(wait, leave_by) < deadline; };
   const auto own_deadline = [&](const Datagram& late) {
     const Instant time = local_now();
+    if (const Instant own = worker_.send_deadline(wait, late.leave_by); time < own) return own;
     return worker_.may_leave_late(time, header_of(late), wait) ? time + kUnpaidPatience : kLongAgo;
   };
   const std::size_t taken = writer_.send(datagrams, deadline, own_deadline, revoked);

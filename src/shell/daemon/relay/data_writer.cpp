@@ -98,7 +98,7 @@ std::size_t DataWriter::send_in_order(std::span<const Datagram> queue, Instant d
     taken += send_run({queue.begin(), end}, deadline, revoked);
     for (const Datagram& late : std::exchange(late_, {})) {
       const Instant own = own_deadline(late);
-      if (own != kLongAgo) taken += send_run({&late, 1}, own, TimelySender::never);
+      if (own != kLongAgo) taken += send_run({&late, 1}, own, [&] { return own_deadline(late) < own; });
       if (own == kLongAgo || !late_.empty()) unsent_.push_back(late);
       late_.clear();
     }

@@ -27,7 +27,8 @@ class DataWriter {
   [[nodiscard]] std::size_t longest_datagram(std::size_t hop) const { return longest_[hop]; }
   [[nodiscard]] std::size_t longest_datagram() const { return std::ranges::min(longest_); }
 
-  // Gives a datagram that has missed its batch's deadline one of its own, or kLongAgo.
+  // Gives a datagram that has missed its batch's deadline one of its own, or kLongAgo. It is asked again
+  // just before the send, in case that has been revoked.
   using OwnDeadline = absl::FunctionRef<Instant(const Datagram&)>;
 
   // Returns how many the kernel took. Those of one outlet stay in order, and so do those of one inner flow.

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/time.h"
 #include "packet/vxlan.h"
 
 namespace tidegate {
@@ -25,6 +26,7 @@ struct alignas(4) Onward {
 struct Datagram {
   std::span<std::byte> bytes;
   Onward onward;
+  Instant leave_by = kNever;  // Once it has passed: see Worker::leave_by().
 };
 
 // For a datagram that has been parsed before.

@@ -17,9 +17,37 @@ constexpr Duration kCatchUpTime = 500ms;  // For a backlog.
 constexpr double kFirstGrowth = 0.04;     // It doubles in each period, which makes up for a stall.
 constexpr double kCostOfReading = 0.4;    // As a part of that of forwarding.
 
-constexpr std::uint32_t kKeptOfSuspects = ShedRule::kAll / 4;
+// Of what an even loss would leave them.
+constexpr double kSuspectsPart = 0.25;
 
-double part_dropped(std::uint32_t kept) { return 1 - static_cast<double>(kept) / ShedRule::kAll; }
+constexpr double kFloodOverMedian = 8;
+
+struct Candidate {
+  ShedKey key;
+  double rate = 0;
+  double shares = 0;
+};
+
+// Each source keeps that part of its packets up to the level. None is left if even that is too little.
+struct Cut {
+  double level = 1;
+  double part = 0;
+};
+
+// Floods go first. The rest lose alike, as the first of their loss is what their caps would drop anyway.
+Cut cut_for(std::span<const Candidate> busiest_first, double excess) {
+  if (busiest_first.empty()) return {};
+  const double least_level = std::max(1.0, kFloodOverMedian * busiest_first[busiest_first.size() / 2].rate);
+  double sum = 0;
+  double level = least_level;
+  for (std::size_t i = 0; i < busiest_first.size(); ++i) {
+    sum += busiest_first[i].rate;
+    level = std::max(level, (sum - excess) / static_cast<double>(i + 1));
+  }
+  double within = 0;
+  for (const Candidate& one : busiest_first) within += std::min(one.rate, level);
+  return {level, sum > excess ? std::min(1.0, (sum - excess) / within) : 0};
+}
 
 }  // namespace
 
@@ -53,8 +81,7 @@ bool Shedder::review(Instant now, const Socket& socket) {
   socket_ = socket;
   read_ = shed_ = filtered_ = 0;
 
-  const double excess = budget_ > 0 ? offered - budget_ : 0;
-  const std::vector<ShedRule> last = std::exchange(rules_, choose_rules(now, excess));
+  const std::vector<ShedRule> last = std::exchange(rules_, choose_rules(now, offered));
   for (const ShedRule& rule : rules_)
     sources_[rule.key].weight = static_cast<double>(ShedRule::kAll) / rule.kept;
   if (socket.is_behind || !rules_.empty()) needed_at_ = now;
@@ -92,35 +119,28 @@ void Shedder::follow_sources(Instant now, Duration span, double offered) {
   });
 }
 
-std::vector<ShedRule> Shedder::choose_rules(Instant now, double excess) const {
-  if (excess <= 0) return {};
-  using Entry = decltype(sources_)::value_type;
-  std::vector<const Entry*> full;
-  std::vector<const Entry*> suspects;
-  for (const Entry& entry : sources_) (now < entry.second.full_until ? full : suspects).push_back(&entry);
-  std::ranges::sort(full, std::greater{}, [](const Entry* entry) { return entry->second.rate; });
-  std::ranges::sort(suspects, std::greater{}, [](const Entry* entry) { return entry->second.shares; });
+std::vector<ShedRule> Shedder::choose_rules(Instant now, double offered) const {
+  double excess = offered - budget_;
+  if (budget_ == 0 || excess <= 0) return {};
+  std::vector<Candidate> full;
+  std::vector<Candidate> suspects;
+  for (const auto& [key, source] : sources_)
+    (now < source.full_until ? full : suspects).push_back({key, source.rate, source.shares});
+  std::ranges::sort(full, std::greater{}, &Candidate::rate);
+  std::ranges::sort(suspects, std::greater{}, &Candidate::shares);
   full.resize(std::min(full.size(), kMostShedRules));
 
-  // The busiest are cut to one level, so that a flood goes before a cap that is only just full.
   std::vector<ShedRule> rules;
-  double sum = 0;
-  double level = 0;
-  std::size_t count = 0;
-  while (count < full.size() && full[count]->second.rate > level) {
-    sum += full[count]->second.rate;
-    level = (sum - excess) / static_cast<double>(++count);
-  }
-  for (const Entry* const entry : std::span(full).first(count)) {
-    const double rate = entry->second.rate;
-    const auto kept = static_cast<std::uint32_t>(std::max(1.0, std::round(ShedRule::kAll * level / rate)));
-    rules.push_back({entry->first, kept});
-    excess -= part_dropped(kept) * rate;
-  }
-  for (const Entry* const entry : suspects) {
-    if (level > 0 || excess <= 0 || rules.size() == kMostShedRules) break;
-    rules.push_back({entry->first, kKeptOfSuspects});
-    excess -= part_dropped(kKeptOfSuspects) * entry->second.rate;
+  const auto add = [&](const Candidate& one, double part) {
+    const auto kept = static_cast<std::uint32_t>(std::max(1.0, std::round(ShedRule::kAll * part)));
+    if (kept < ShedRule::kAll) rules.push_back({one.key, kept});
+    excess -= one.rate * (1 - static_cast<double>(kept) / ShedRule::kAll);
+  };
+  const Cut cut = cut_for(full, excess);
+  for (const Candidate& one : full) add(one, cut.part * cut.level / std::max(one.rate, cut.level));
+  for (const Candidate& one : suspects) {
+    if (cut.part > 0 || excess <= 0 || rules.size() == kMostShedRules) break;
+    add(one, kSuspectsPart * budget_ / offered);
   }
   return rules;
 }

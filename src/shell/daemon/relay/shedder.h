@@ -60,7 +60,7 @@ class Shedder {
 
   void follow_budget(Duration span, const Socket& socket);
   void follow_sources(Instant now, Duration span, double offered);
-  [[nodiscard]] std::vector<ShedRule> choose_rules(Instant now, double excess) const;
+  [[nodiscard]] std::vector<ShedRule> choose_rules(Instant now, double offered) const;
 
   absl::flat_hash_map<ShedKey, Source> sources_;
   std::vector<ShedRule> rules_;
