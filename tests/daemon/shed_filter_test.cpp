@@ -30,7 +30,8 @@ class ShedFilter : public testing::Test {
     const Endpoint to = Endpoint::of_socket(inlet_.get());
     int arrivals = 0;
     for (int i = 0; i < copies; ++i) {
-      for (const Bytes& one : {bytes, last}) sendto(sender_.get(), one.data(), one.size(), 0, to.data(), to.size());
+      for (const Bytes& one : {bytes, last})
+        sendto(sender_.get(), one.data(), one.size(), 0, to.data(), to.size());
       pollfd input{.fd = inlet_.get(), .events = POLLIN};
       while (poll(&input, 1, 10'000) == 1 && recv(inlet_.get(), nullptr, 0, MSG_TRUNC) != std::ssize(last))
         ++arrivals;

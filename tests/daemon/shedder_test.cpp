@@ -79,13 +79,13 @@ class SheddingThread : public testing::Test {
       flow.read_lately += 0.01;
       if (!shedder_.is_active()) continue;
       const bool is_full = flow.load > 1 && flow.load * flow.read_lately > flow.rate;
-      std::ignore = shedder_.note(now_, {{.hash = index}, flow.load / flow.rate, is_full});
-      shedder_.count(1, 0);
+      std::ignore =
+          shedder_.note(now_, age, Shedder::Sample{{.hash = index}, flow.load / flow.rate, is_full});
     }
     queue_.empty() ? backlog_.note_empty() : backlog_.note_read(now_, age, queue_.size(), kCapacity);
     const Shedder::Socket socket{backlog_.is_behind(), age, drops_};
     if (backlog_.is_behind() && !shedder_.is_active()) shedder_.begin(now_, socket);
-    if (shedder_.is_due(now_)) std::ignore = shedder_.review(now_, socket);
+    if (shedder_.is_due(now_, age) && shedder_.review(now_, socket)) shedder_.set_rules_since(now_);
   }
 
   Instant now_;

@@ -11,16 +11,16 @@ class TwoTokens : public testing::Test {
  protected:
   TwoTokens() {
     for (const GroupId group : {1, 2})
-      std::ignore = server.gates().grant(server.now, cap_id(group, Direction::kIngress), 0, server.now, false);
+      std::ignore =
+          server.gates().grant(server.now, cap_id(group, Direction::kIngress), 0, server.now, false);
     for (int i = 0; i < 10; ++i, server.now += 1ms) server.control();
-    AskId ask = 0;
-    for (const Duration life : {1ms, 30ms}) {
-      EXPECT_EQ(server.offer(packet_to(++ask, 1000)), Verdict::kHold);
+    for (const GroupId group : {1, 2}) {
+      EXPECT_EQ(server.offer(packet_to(group, 1000)), Verdict::kHold);
       server.control();
       std::ignore = server.policer.tokens().ask(server.now, 0, 1ms, 64, [](const Ask&) {});
-      server.policer.take(server.now, 0, {.ask = ask, .fit = Fit::kRoom, .until = server.now + 5ms + life},
-                          kNever);
     }
+    server.policer.take(server.now, 0, {.ask = 1, .fit = Fit::kRoom, .until = server.now + 6ms}, kNever);
+    server.policer.take(server.now, 0, {.ask = 2, .fit = Fit::kRoom, .until = server.now + 35ms}, kNever);
     server.control();
     EXPECT_EQ(worker.release(server.now, released), 2);
     EXPECT_THAT(released, testing::Each(has(Verdict::kForward)));

@@ -15,11 +15,13 @@ constexpr std::size_t kMostReleased = 512;
 constexpr Duration kUnpaidPatience = 1s;
 
 // By a full cap if the packet has one, and otherwise by its smallest.
-Shedder::Sample sample_of(const Datagram& datagram, std::uint32_t length, const BacklogDebt::Caps& caps) {
-  const BacklogDebt::Cap& cap =
-      *std::ranges::min_element(caps, {}, [](const auto& one) { return std::pair(!one.is_busy, one.even_share); });
-  return {ShedKey::of(datagram.bytes, direction_of(cap.id)),
-          length / std::max(1.0, static_cast<double>(cap.even_share)), cap.is_busy};
+std::optional<Shedder::Sample> sample_of(const Datagram& datagram, std::uint32_t length,
+                                         const BacklogDebt::Caps& caps) {
+  if (caps.empty()) return std::nullopt;
+  const BacklogDebt::Cap& cap = *std::ranges::min_element(
+      caps, {}, [](const auto& one) { return std::pair(!one.is_busy, one.even_share); });
+  return Shedder::Sample{ShedKey::of(datagram.bytes, direction_of(cap.id)),
+                         length / std::max(1.0, static_cast<double>(cap.even_share)), cap.is_busy};
 }
 
 }  // namespace
@@ -51,9 +53,26 @@ Instant DataPort::send_released(Instant now) {
   if (host_.reminders().nap_if_in_doubt()) return now;
   release(now);
   now = send(now);
-  if (!shedder_.is_due(now) || !shedder_.review(now, reader_.socket_state())) return now;
-  reader_.set_rules(shedder_.rules());
-  return local_now();
+  if (shedder_.is_active()) follow_shedder(now);
+  return now;
+}
+
+// The kernel compiles all filters of a machine under one lock, whose holder may be waiting for a core. So a
+// thread of its own sets them.
+void DataPort::follow_shedder(Instant now) {
+  shedder_.set_rules_since(rules_since_);
+  if (!shedder_.is_due(now, reader_.backlog_age()) || !shedder_.review(now, reader_.socket_state())) return;
+  rules_since_ = kNever;
+  const auto set_rules = [this, rules = std::vector(shedder_.rules().begin(), shedder_.rules().end())] {
+    reader_.set_rules(rules);
+    rules_since_ = local_now();
+  };
+  try {
+    if (!filter_thread_) filter_thread_.emplace(/*niceness=*/0);
+    filter_thread_->offload()(set_rules);
+  } catch (const std::runtime_error&) {
+    set_rules();  // The process may start no more threads.
+  }
 }
 
 Instant DataPort::read() {
@@ -67,7 +86,7 @@ Instant DataPort::read() {
 void DataPort::admit(Instant now) {
   reader_.hand_in(counters_);
   pass_discovery(now);
-  if (reader_.backlog().is_behind() || shedder_.is_active()) shed(now);
+  if (reader_.backlog().is_behind() || reader_.backlog().is_late(now) || shedder_.is_active()) shed(now);
   PacketBatch& batch = reader_.packets();
   choose_hops(batch);
   drop_undeliverable(now);
@@ -90,16 +109,16 @@ void DataPort::shed(Instant now) {
   worker_.classify(batch.headers, groups_);
   std::size_t kept = 0;
   for (std::size_t i = 0; i < groups_.size(); ++i) {
-    const BacklogDebt::Caps caps = worker_.enforced_caps(groups_[i]);
-    if (!caps.empty() && shedder_.note(now, sample_of(batch.datagrams[i], groups_[i].length, caps)) &&
-        reader_.backlog().sheds(batch.headers[i].unread_ms * 1ms)) {
+    const Duration age = batch.headers[i].unread_ms * 1ms;
+    const auto sample = sample_of(batch.datagrams[i], groups_[i].length, worker_.enforced_caps(groups_[i]));
+    if (shedder_.note(now, age, sample) && reader_.backlog().sheds(age)) {
       worker_.count_lost(now, batch.headers[i], PacketOutcomes::kUnsent);
     } else {
       batch.datagrams[kept] = batch.datagrams[i];
       batch.headers[kept++] = batch.headers[i];
     }
   }
-  shedder_.count(groups_.size(), groups_.size() - kept);
+  shedder_.count_unjudged(groups_.size() - kept);
   counters_.cancelled.add(groups_.size() - kept);
   batch.resize(kept);
 }

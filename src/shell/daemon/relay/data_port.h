@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -48,6 +49,7 @@ class DataPort {
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void shed(Instant now);
+  void follow_shedder(Instant now);
   void choose_hops(PacketBatch& batch);
   void limit_discovery(Instant now);
   void pass_discovery(Instant now);
@@ -80,6 +82,9 @@ class DataPort {
   std::vector<Decision> released_;
   std::vector<Copy> leaving_;  // Released packets, whose tickets may already be in use again.
   PacketBatch outgoing_;
+
+  std::atomic<Instant> rules_since_ = kLongAgo;
+  std::optional<BackgroundThread> filter_thread_;  // Last, so that it ends first.
 };
 
 }  // namespace tidegate

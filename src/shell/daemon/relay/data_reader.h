@@ -26,8 +26,9 @@ class DataReader {
   std::size_t read(std::size_t longest_datagram);
   [[nodiscard]] bool was_full() const { return was_full_; }
   [[nodiscard]] const SocketBacklog& backlog() const { return backlog_; }
+  [[nodiscard]] Duration backlog_age() const { return backlog_age_; }  // 0 if it has read all.
   [[nodiscard]] Shedder::Socket socket_state() const;
-  void set_rules(std::span<const ShedRule> rules);
+  void set_rules(std::span<const ShedRule> rules);  // On any one thread at a time.
 
   // No datagram was waiting at that time.
   void note_empty(Instant time) { empty_at_ = time; }
@@ -62,6 +63,7 @@ class DataReader {
   const DataSocket& socket_;
   std::deque<DatagramBatch> chunks_;  // One for each system call of a read.
   bool was_full_ = false;
+  Duration backlog_age_{};
   Instant empty_at_;
   std::size_t capacity_;  // Of the socket, unless the backlog limits it.
   SocketBacklog backlog_;

@@ -48,7 +48,8 @@ void OverflowWatch::hand_in(PacketCounters& counters) {
   const Instant last = std::exchange(looked_at_, local_now());
   const std::uint32_t so_far = dropped_at_sockets();
   if (last != kNever && so_far == dropped_) return;
-  if (std::ranges::any_of(sockets_, [&](const DataSocket& one) { return one.filtered_until->load() >= last; }))
+  if (std::ranges::any_of(sockets_,
+                          [&](const DataSocket& one) { return one.filtered_until->load() >= last; }))
     return counters.overflowed.add(so_far - std::exchange(dropped_, so_far));
   // The namespace's two readings enclose the sockets' two, so that an overflow in progress is in both counts.
   const std::optional<std::uint64_t> before = std::exchange(namespace_overflows_, read_namespace_overflows());

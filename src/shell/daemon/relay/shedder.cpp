@@ -17,6 +17,10 @@ constexpr Duration kCatchUpTime = 500ms;  // For a backlog.
 constexpr double kFirstGrowth = 0.04;     // It doubles in each period, which makes up for a stall.
 constexpr double kCostOfReading = 0.4;    // As a part of that of forwarding.
 
+// A late thread on a full machine reads this part of what it did, until its full caps have lost the second.
+constexpr double kLateStep = 0.85;
+constexpr double kYieldedPart = 0.75;
+
 // Of what an even loss would leave them.
 constexpr double kSuspectsPart = 0.25;
 
@@ -53,49 +57,60 @@ Cut cut_for(std::span<const Candidate> busiest_first, double excess) {
 
 void Shedder::begin(Instant now, const Socket& socket) {
   reviewed_at_ = needed_at_ = now;
+  read_up_to_ = now - socket.age;
   socket_ = socket;
 }
 
-bool Shedder::note(Instant now, const Sample& sample) {
-  if (sources_.size() == kMostSources && !sources_.contains(sample.key)) return sample.is_full;
-  Source& source = sources_[sample.key];
-  source.packets += source.weight;
-  source.shares += source.weight * sample.share;
-  filtered_ += source.weight - 1;
-  if (sample.is_full) source.full_until = now + kFullMemory;
+bool Shedder::note(Instant now, Duration age, const std::optional<Sample>& sample) {
+  const bool counts = now - age >= samples_from();
+  ++read_;
+  samples_ += counts ? 1 : 0;
+  if (!sample) return false;
+  if (sources_.size() == kMostSources && !sources_.contains(sample->key)) return sample->is_full;
+  Source& source = sources_[sample->key];
+  if (counts) {
+    source.packets += source.weight;
+    source.shares += source.weight * sample->share;
+    filtered_ += source.weight - 1;
+  }
+  if (sample->is_full) source.full_until = now + kFullMemory;
   return now < source.full_until;
-}
-
-void Shedder::count(std::size_t read, std::size_t shed) {
-  read_ += static_cast<double>(read);
-  shed_ += static_cast<double>(shed);
 }
 
 bool Shedder::review(Instant now, const Socket& socket) {
   const Duration span = now - std::exchange(reviewed_at_, now);
-  // While a backlog grows, the packets that are read came in a shorter time.
-  const Duration arrivals = std::max(span - (socket.age - socket_.age), span / 8);
-  const double offered = read_ / to_seconds(arrivals) + (socket.drops - socket_.drops) / to_seconds(span);
-  follow_budget(span, socket);
+  const double offered = samples_ / to_seconds(now - socket.age - samples_from()) +
+                         (socket.drops - socket_.drops) / to_seconds(span);
   follow_sources(now, span, offered);
+  follow_budget(now, span, socket, offered);
   socket_ = socket;
-  read_ = shed_ = filtered_ = 0;
+  read_up_to_ = now - socket.age;
+  read_ = shed_ = samples_ = filtered_ = 0;
 
   const std::vector<ShedRule> last = std::exchange(rules_, choose_rules(now, offered));
   for (const ShedRule& rule : rules_)
     sources_[rule.key].weight = static_cast<double>(ShedRule::kAll) / rule.kept;
-  if (socket.is_behind || !rules_.empty()) needed_at_ = now;
+  if (socket.is_behind || socket.is_late || !rules_.empty()) needed_at_ = now;
   if (now > needed_at_ + kMemory) *this = {};
+  if (rules_ != last) rules_since_ = kNever;
   return rules_ != last;
 }
 
 // Only a thread that is behind shows what it can carry. Until it first is, there is no budget.
-void Shedder::follow_budget(Duration span, const Socket& socket) {
+void Shedder::follow_budget(Instant now, Duration span, const Socket& socket, double offered) {
+  const double carried = (read_ - (1 - kCostOfReading) * shed_) / to_seconds(span);
   if (socket.is_behind) {
-    const double carried = (read_ - (1 - kCostOfReading) * shed_) / to_seconds(span);
     const double spare = 1 - std::min(0.5, to_seconds(socket.age) / to_seconds(kCatchUpTime));
     budget_ = std::max(spare * carried, budget_ / 2);
     growth_ = kFirstGrowth;
+  } else if (socket.is_late && socket.core_wait - socket_.core_wait > span / 2) {
+    // Others may be what fills the machine, so this takes only from full caps, and leaves them a part.
+    double least = offered;
+    for (const auto& [key, source] : sources_)
+      least -= now < source.full_until ? kYieldedPart * source.rate : 0;
+    growth_ = kFirstGrowth;
+    if (budget_ > 0) least = std::min(least, (1 + growth_) * budget_);
+    budget_ = std::max(least, kLateStep * carried);
   } else {
     budget_ *= 1 + std::exchange(growth_, std::min(1.0, 2 * growth_));
   }
@@ -104,7 +119,7 @@ void Shedder::follow_budget(Duration span, const Socket& socket) {
 // A full socket drops from all sources alike, so each has the same part of what is offered as of what is
 // seen.
 void Shedder::follow_sources(Instant now, Duration span, double offered) {
-  const double rate_per_packet = offered / std::max(1.0, read_ + filtered_);
+  const double rate_per_packet = offered / std::max(1.0, samples_ + filtered_);
   const double fading = std::exp(-to_seconds(span) / to_seconds(kMemory));
   for (auto& [key, source] : sources_) {
     const double rate = rate_per_packet * std::exchange(source.packets, 0);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -31,23 +33,26 @@ class Shedder {
     bool is_behind = false;   // See SocketBacklog.
     Duration age{};           // Of the last packet that was read.
     std::uint32_t drops = 0;  // Ever, by the rules or for lack of room.
+    bool is_late = false;
+    Duration core_wait{};  // Of its thread, ever.
   };
 
   // Whether it wants to be told of packets, and reviewed.
   [[nodiscard]] bool is_active() const { return reviewed_at_ != kNever; }
-  [[nodiscard]] bool is_due(Instant now) const { return now - kPeriod >= reviewed_at_; }
+  [[nodiscard]] bool is_due(Instant now, Duration age) const {
+    return now - kPeriod >= reviewed_at_ && now - age - kPeriod / 2 >= samples_from();
+  }
   void begin(Instant now, const Socket& socket);
 
-  // For each packet that has a cap. Returns whether that has lately been full: once it is shed, its owner no
-  // longer says so.
-  [[nodiscard]] bool note(Instant now, const Sample& sample);
+  // For each packet that is read. Returns whether its cap has lately been full: once that is shed, its owner
+  // no longer says so.
+  [[nodiscard]] bool note(Instant now, Duration age, const std::optional<Sample>& sample);
+  void count_unjudged(std::size_t packets) { shed_ += static_cast<double>(packets); }
 
-  // For all packets of a batch, of which so many were dropped unjudged.
-  void count(std::size_t read, std::size_t shed);
-
-  // Returns whether the rules have changed.
+  // Returns whether the rules have changed. It then waits to hear since when the kernel has had them.
   [[nodiscard]] bool review(Instant now, const Socket& socket);
   [[nodiscard]] std::span<const ShedRule> rules() const { return rules_; }
+  void set_rules_since(Instant time) { rules_since_ = time; }
 
  private:
   struct Source {
@@ -58,7 +63,9 @@ class Shedder {
     Instant full_until = kLongAgo;
   };
 
-  void follow_budget(Duration span, const Socket& socket);
+  // A packet shows its source's rate only if it has come through the present rules.
+  [[nodiscard]] Instant samples_from() const { return std::max(read_up_to_, rules_since_); }
+  void follow_budget(Instant now, Duration span, const Socket& socket, double offered);
   void follow_sources(Instant now, Duration span, double offered);
   [[nodiscard]] std::vector<ShedRule> choose_rules(Instant now, double offered) const;
 
@@ -67,12 +74,15 @@ class Shedder {
   double budget_ = 0;  // The packets a second that the thread is to read.
   double growth_ = 0;  // Of that, in the next period in which it keeps up.
   Instant needed_at_ = kLongAgo;
+  Instant rules_since_ = kLongAgo;
 
   Instant reviewed_at_ = kNever;
-  Socket socket_;  // As of then. The rest is since then.
+  Instant read_up_to_;  // These two are as of then, and the rest is since then.
+  Socket socket_;
   double read_ = 0;
   double shed_ = 0;
-  double filtered_ = 0;  // An estimate, by the weights.
+  double samples_ = 0;
+  double filtered_ = 0;  // Beside those, by their weights.
 };
 
 }  // namespace tidegate
