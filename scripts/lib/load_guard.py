@@ -37,7 +37,8 @@ class Result:
 
     def __str__(self):
         return (f"{self.megabits:6.0f} Mbps, loss {self.loss:6.2%}, with room {self.loss_with_room:6.2%}, "
-                f"late {self.last_loss:6.2%}, {self.leases_lost} leases lost, start {self.start_seconds:.1f} s")
+                f"late {self.last_loss:6.2%}, {self.leases_lost} leases lost, "
+                f"start {self.start_seconds:.1f} s")
 
 
 def read_result(report):
@@ -150,7 +151,7 @@ class Guard:
                      STARVED_CPU * pairs[PARTS[0]][0][0].server_cores)
         best = max(megabits(results) for pair in pairs.values() for results in pair)
         old, new = (megabits(results) / best for results in pairs[PARTS[-1]])
-        print(f"{workload} at {PARTS[-1]:.0%} forwards {new:.0%} of either's best, and the old build {old:.0%}")
+        print(f"{workload} at {PARTS[-1]:.0%} forwards {new:.0%} of either's best; the old one {old:.0%}")
 
 
 def run(options):
