@@ -135,6 +135,55 @@ TEST_F(FastTcp, PingThatTheLaneHasRoomForPassesTheQueue) {
   EXPECT_EQ(server.offer(tcp(84)), Verdict::kHold);
 }
 
+// On a router each held packet crosses a TAP, which dense traffic would swamp.
+TEST_F(FastTcp, DenseUdpBesideItNeverWaitsAndLeavesItTheRestAndItsQueue) {
+  server.make_full({.chance = 0.8, .full = true});
+  const auto play = [&](Duration span) {
+    std::uint64_t udp_held = 0;
+    for (Duration left = span; left > 0s; left -= kStep) {
+      for (int i = 0; i < 30; ++i) udp_held += server.offer(packet_to(1, 1250)) == Verdict::kForward ? 0 : 1;
+      run(kStep, worker.held() < 20 ? std::vector{tcp(kOffloaded)} : std::vector<PacketHeader>{});
+    }
+    return udp_held;
+  };
+  run(100ms, {tcp(kOffloaded)});
+  const std::uint64_t before = plane.passed_bytes[1];
+  ASSERT_EQ(play(2s), 0);
+  EXPECT_GT(plane.passed_bytes[1] - before, 2 * 0.39 * kSliceBytes);
+  EXPECT_GT(worker.held(), 15);
+}
+
+TEST_F(FastTcp, UdpThatAFullLaneHasNoRoomForIsDroppedAtOnce) {
+  server.make_full({.chance = 0.8, .full = true});
+  run(100ms, {tcp(kOffloaded)});
+  Verdict verdict = Verdict::kForward;
+  while (verdict == Verdict::kForward) verdict = server.offer(packet_to(1, 1250));
+  EXPECT_EQ(verdict, Verdict::kDrop);
+}
+
+TEST_F(FastTcp, IsMarkedOnlyOnceItsQueueIsNearlyFull) {
+  server.make_full({.chance = 0.8, .full = true});
+  PacketHeader markable = tcp(kOffloaded);
+  markable.markable = true;
+  run(16ms, {markable, markable});
+  run(100ms, {markable});
+  EXPECT_EQ(plane.marks, 0);
+  run(5ms, {markable, markable});
+  run(100ms, {markable});
+  EXPECT_GT(plane.marks, 0);
+}
+
+// `explain` calls the pool's whatever passed beyond that figure.
+TEST_F(FastTcp, UsageHasTheMeanSliceThoughThatWasCutJustBefore) {
+  std::ignore = server.usage_of(kIn);
+  const double passed = run(900ms, {tcp(kOffloaded)});
+  std::ignore = server.gates().grant(server.now, kIn, 0, server.now, false);
+  server.now += 100ms;
+  const double slice = server.usage_of(kIn).slice;
+  EXPECT_NEAR(slice, 0.9 * to_fraction(kEven), 0.001);
+  EXPECT_LT(passed, 1.001 * slice * bytes_per_second(kWholeCap, kCap));
+}
+
 TEST_F(FastTcp, CallBesideItLosesNothing) {
   server.make_full({.chance = 0.5, .full = true});
   const std::vector twice(2, tcp(kOffloaded));

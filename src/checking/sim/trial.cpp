@@ -25,6 +25,15 @@ void forgive_shortfalls(const Workers& workers, audit::Report& report, Trial& tr
   std::ranges::move(broken_promises(report), std::back_inserter(trial.violations));
 }
 
+void compare_with_shaper(const Plan& plan, const Outcome& outcome, Trial& trial) {
+  const double ours = Goodput(plan.scenario, outcome.packets).part_of_cap;
+  const double shapers = Goodput(plan.scenario, shape_centrally(plan.scenario, plan.downloads)).part_of_cap;
+  if (ours >= 0.95 * shapers) return;
+  trial.violations.push_back(
+      {"goodput", fmt::format("{:.1f}% of the cap passed, and {:.1f}% through a central shaper", 100 * ours,
+                              100 * shapers)});
+}
+
 // What each busy cap was offered and forwarded around the first failure, in percent of the cap.
 void trace_rates(const Outcome& outcome, const TraceOptions& trace) {
   if (outcome.violations.empty()) return;
@@ -79,6 +88,7 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
     trial.violations.push_back(
         {"jitter", fmt::format("a strict second could hold {:.2f}% at the next hop", 100 * worst)});
   const Workers& workers = plan.conditions.workers;
+  if (!plan.downloads.empty()) compare_with_shaper(plan, outcome, trial);
   if (!may_miss_floors(workers))
     trial.tally.headless_spells =
         std::ranges::count_if(outcome.report.unleased, &audit::UnleasedSpell::floor_scored);

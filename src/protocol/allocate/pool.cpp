@@ -38,14 +38,16 @@ void Pool::find_sole_carrier(Instant now, ClaimTable& claims, bool may_give_all)
   for (std::size_t i = 0; i < claims.size(); ++i) {
     Claim& claim = claims[i];
     const ServerView& view = fleet_.servers[claims.server(i)];
-    // A thin flow's silence is often only a pause.
-    const bool has_traffic = claim.demand.rate > 0 || (claim.is_alone && cap_.was_full_lately(now));
+    // The silence of a thin flow, or of TCP, is often only a pause.
+    const bool has_traffic =
+        claim.demand.rate > 0 || (claim.is_alone && (claim.demand.is_tcp || cap_.was_full_lately(now)));
+    const bool pauses = claim.demand.is_tcp || may_be_thin(claim.demand.arrivals());
     // The cap lies idle while it changes hands, for two round trips and until the pool's debt is paid. If
     // either is long, that would cost a full one its floor.
     const bool is_quick = view.usual_round_trip <= tuning::kCheapRoundTrip &&
                           ledger_.pool().debt(now) <= tuning::kLongestBurst + tuning::kCheapRoundTrip;
     const bool may_move = claim.is_alone || is_quick || !cap_.was_full_lately(now);
-    claim.is_alone = may_give_all && may_move && has_traffic && may_be_thin(claim.demand.arrivals()) &&
+    claim.is_alone = may_give_all && may_move && has_traffic && pauses &&
                      carrier_.is(now, claims.server(i)) && view.reach == Reach::kNear && !view.lapsed &&
                      !claim.demand.pays_other_caps &&
                      claim.demand.lump < tuning::kHugeLump * cap_.bytes_a_second() && !has_huge_trains(now);

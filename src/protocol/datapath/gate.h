@@ -18,6 +18,7 @@ namespace tidegate {
 // What the control thread keeps about a cap that workers serve: see Lanes.
 struct LaneState {
   float packet_bytes = tuning::kFullPacket;  // The mean, lately.
+  float tcp_packet_bytes = tuning::kFullPacket;
   bool shallow = false;
   bool is_small = false;  // It is shallow only to relieve the server: see Lanes::is_strained().
   bool screens = false;   // There is no lane, and cores thin a flood.
@@ -42,10 +43,36 @@ struct LaneState {
   }
 };
 
+// What a share has been worth since some time, which is the same for all calls until it moves on.
+class MeanShare {
+ public:
+  explicit MeanShare(Share share) : share_(to_fraction(share)) {}
+
+  void follow(Instant since, Instant now, Share share) {
+    if (since >= changed_at_) surplus_ = 0;
+    surplus_ += (share_ - to_fraction(share)) * to_seconds(now - since);
+    share_ = to_fraction(share);
+    changed_at_ = now;
+  }
+
+  // A fraction of the cap.
+  [[nodiscard]] double between(Instant since, Instant now) const {
+    return since >= changed_at_ ? share_ : std::max(0.0, share_ + surplus_ / to_seconds(now - since));
+  }
+
+ private:
+  double share_;
+  double surplus_ = 0;  // Seconds of the cap, beyond what the present share would have been worth.
+  Instant changed_at_ = kLongAgo;
+};
+
 // All that a server knows of one cap that has traffic, or terms of its own.
 struct Gate {
   Gate(CapId cap, ShardId shard, Allowance allowance)
-      : cap(cap), shard(shard), allowance(std::move(allowance)) {}
+      : cap(cap),
+        shard(shard),
+        allowance(std::move(allowance)),
+        mean_share(this->allowance.meter().share()) {}
 
   CapId cap;
   ShardId shard;
@@ -92,6 +119,7 @@ struct Gate {
   double waited_byte_seconds = 0;
   Duration longest_wait{};
   Profile offered;
+  MeanShare mean_share;
 
   [[nodiscard]] bool is_blocked() const { return allowance.cap() == kBlocked; }
   [[nodiscard]] bool pays_other_caps(Instant now) const { return now < joined_at + tuning::kSharedMemory; }

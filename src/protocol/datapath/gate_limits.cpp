@@ -37,7 +37,10 @@ void GateTable::retune(Instant now, Gate& gate) const {
   const double rate_before = gate.shaper.rate();
   gate.shaper.follow(now, gate.allowance.meter(), gate.allowance.cap());
   const double rate = gate.shaper.rate();
-  if (rate != rate_before) gate.overloaded_at = kLongAgo;
+  if (rate != rate_before) {
+    gate.overloaded_at = kLongAgo;
+    gate.mean_share.follow(collected_at_, now, gate.allowance.meter().share());
+  }
   // A new lease, or the end of an even share, cuts a slice under its queue just as a grant does.
   if (rate < rate_before) gate.cut_at = now;
   if (gate.demand.rate() > rate) gate.overloaded_at = now;
@@ -73,6 +76,9 @@ void GateTable::retune(Instant now, Gate& gate) const {
   } else if (gate.fairness.full || gate.slice_is_all || now < gate.full_at + tuning::kFullMemory) {
     gate.tcp.adapt(limits, rate, cap);
   }
+  // Each round trip of a short download would otherwise wait for its tokens.
+  if (has_pool(gate) && !gate.has_own_slice && gate.tcp.is_mostly_tcp())
+    limits.burst = std::max(limits.burst, tuning::kLongestBurstBytes);
   gate.shaper.set_limits(limits);
   if (lanes_ != nullptr) lanes_->review(now, gate);
 }

@@ -152,7 +152,8 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   gate.told = has_demand ? gate.demand.demand() : Demand{};
   gate.told.rate *= gate.tcp.pressure();
   // However unevenly TCP sends, it keeps a slice busy, and would leave a margin in the pool idle.
-  if (gate.tcp.is_mostly_tcp()) gate.told.noise = 0;
+  gate.told.is_tcp = gate.tcp.is_mostly_tcp();
+  if (gate.told.is_tcp) gate.told.noise = 0;
   if (gate.addresses != nullptr && std::max(before, gate.told.rate) > 2 * std::min(before, gate.told.rate))
     gate.addresses->hurry(now);
   gate.told_error = static_cast<float>(gate.demand.error());
@@ -167,6 +168,7 @@ void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arri
   gate.offered.add(arrived - collected_at_, bytes);
   gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
   if (!gate.demand.add(arrived, bytes)) return;
+  gate.demand.expect_swings(gate.tcp.pause());
   queued_.note_traffic(gate);
   filter_pulse(now, gate);
   retune(now, gate);

@@ -59,8 +59,8 @@ inline MemberKey LanePolicer::member_key(const Address& address) const {
   return has_scopes_ ? key_of(addresses_.as_member(address)) : key_of(address.in({}));
 }
 
-inline bool LanePolicer::drops_overflow(const Stop& stop) const {
-  return lanes_.never_holds() || (may_draw_ && stop.is(LaneTerms::kDrops));
+inline bool LanePolicer::drops_overflow(const Stop& stop, bool is_tcp) const {
+  return lanes_.never_holds() || (may_draw_ && stop.drops(is_tcp));
 }
 
 inline void LanePolicer::sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand,

@@ -16,9 +16,6 @@ namespace tidegate {
 class AddressTable;
 class Lanes;
 
-// Whether a packet that finds no room waits at its worker, and what becomes of one that has waited too long.
-enum class LaneQueue : std::uint8_t { kNone, kThenDefer, kThenDrop };
-
 // What one worker decides by itself: the packets whose caps all have lanes. It takes no lock and allocates
 // nothing.
 class LanePolicer {
@@ -105,7 +102,10 @@ class LanePolicer {
   [[nodiscard]] const AddressChances& chances() const;
   [[nodiscard]] MemberKey member_key(const Address& address) const;
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return notes_[stop.cap]; }
-  [[nodiscard]] bool drops_overflow(const Stop& stop) const;
+  [[nodiscard]] bool drops_overflow(const Stop& stop, bool is_tcp) const;
+  [[nodiscard]] Duration queue_wait(Instant now, const Stop& stop) const {
+    return queued_until(stop.cap) - now;
+  }
   [[nodiscard]] bool has_credit(const Stop& stop, std::uint32_t length) const {
     return worker_credit_.has(stop.cap, length);
   }

@@ -36,6 +36,9 @@ void Lanes::read_arrivals(Instant now) {
     gate.lane.packet_bytes =
         mean_with(gate.lane.packet_bytes, static_cast<float>(std::max(1U, arrival.length)));
     gate.lane.note_length(now, arrival.length);
+    if (arrival.is_tcp)
+      gate.lane.tcp_packet_bytes =
+          mean_with(gate.lane.tcp_packet_bytes, static_cast<float>(std::max(1U, arrival.length)));
     const auto bytes = static_cast<double>(arrival.bytes);
     if (gate.lane.screens && gates_.has_pool(gate) && !gate.slice_is_all) gate.unasked_demand += bytes;
     if (gate.lane.is_small && gate.allowance.is_lent()) count_held(now, bytes / gate.lane.packet_bytes);

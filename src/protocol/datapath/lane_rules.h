@@ -43,6 +43,12 @@ struct LaneStop : Prospect {
     return {{cap, kCertain, kCertain, false, false}, &terms, 0, terms.flags.get(), false, false};
   }
   [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
+  [[nodiscard]] bool has_queue() const { return terms->queue.get() != LaneQueue::kNone; }
+
+  // Only TCP gains by the queue of a full cap. Other traffic may be too dense for the thread that holds that.
+  [[nodiscard]] bool drops(bool is_tcp) const {
+    return is(LaneTerms::kDrops) || (!is_tcp && is(LaneTerms::kFull) && has_queue());
+  }
 };
 
 using LaneOverflows = std::array<CapId, 2>;  // By Direction: a lane that had no room, or 0.
@@ -68,7 +74,8 @@ class LaneRules {
 
   [[nodiscard]] LaneRuling police(Instant now, const PacketHeader& header, auto& route) {
     if (drop_if_blocked(route, header.length)) return {Verdict::kDrop};
-    const Precedence precedence{classify(header, route), header.markable};
+    const Precedence precedence{
+        .priority = classify(header, route), .markable = header.markable, .is_tcp = header.is_tcp()};
     LaneRuling ruling{Verdict::kForward};
     bool defers = false;
     for (auto& stop : route) {
@@ -77,7 +84,7 @@ class LaneRules {
       if (fits == Fit::kMarked && enforced && ruling.verdict == Verdict::kForward)
         ruling.verdict = Verdict::kMark;
       if (fits != Fit::kNoRoom) continue;
-      if (core_.drops_overflow(stop)) {
+      if (core_.drops_overflow(stop, precedence.is_tcp)) {
         stop.refuses = true;
         if (enforced) ruling.verdict = Verdict::kDrop;
       } else {
@@ -222,6 +229,15 @@ class LaneRules {
     return tidegate::roll(core_.random(), bits);
   }
 
+  // TCP that can wait keeps its lane as full as it may, so it must leave room for what cannot: a light
+  // address's for light packets, and any other's for all. A longer wait earns more, so that all threads'
+  // queues are served about in order.
+  [[nodiscard]] static Duration room_for_tcp(Priority priority, Duration depth, Duration waited) {
+    const auto sixteenth = static_cast<std::uint64_t>(depth.count()) >> 4U;
+    const std::uint64_t earned = 2 * sixteenth * waited.count() / tuning::kTcpQueue.count();
+    return Duration{static_cast<std::int64_t>((priority == Priority::kLight ? 12 : 9) * sixteenth + earned)};
+  }
+
   // Makes sure of the credit for a packet that fits.
   [[nodiscard]] Fit fit(Instant now, auto& stop, std::uint32_t length, Precedence precedence) {
     const bool set_aside =
@@ -237,15 +253,22 @@ class LaneRules {
     LaneNotes& notes = core_.notes(stop);
     Duration limit = kDeepestSlowBucket;
     Fit fit = Fit::kRoom;
-    if (stop.is(LaneTerms::kFull)) {
-      const Duration depth{stop.terms->depth_ns.get()};
+    const Duration depth{stop.terms->depth_ns.get()};
+    if (precedence.is_tcp && stop.has_queue()) {
+      const Duration waited = std::clamp(core_.queue_wait(now, stop), 0ns, +tuning::kTcpQueue);
+      if (precedence.markable && stop.is(LaneTerms::kFull) && waited > tuning::kTcpQueue * 3 / 4)
+        fit = Fit::kMarked;
+      if (in_hand) return fit;
+      limit = room_for_tcp(precedence.priority, depth, waited);
+    } else if (stop.is(LaneTerms::kFull)) {
       const Duration eighth{depth.count() >> 3U};
+      const Duration below{stop.has_queue() ? depth.count() >> 1U : 0};  // The ranks lie above TCP's.
       const Duration backlog = notes.drained_at - now;
-      limit = room_for(precedence.priority, depth);
+      limit = below + room_for(precedence.priority, depth - below);
       if (precedence.priority == Priority::kExcess && precedence.markable) limit += eighth;
       if (backlog > limit) return Fit::kNoRoom;
       if (precedence.markable && precedence.priority != Priority::kLight &&
-          backlog > room_for(Priority::kExcess, depth))
+          backlog > below + room_for(Priority::kExcess, depth - below))
         fit = Fit::kMarked;
       if (in_hand) return fit;
       // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.

@@ -9,6 +9,9 @@
 
 namespace tidegate {
 
+// Whether TCP that finds no room waits at its worker, and what becomes of a packet that has waited too long.
+enum class LaneQueue : std::uint8_t { kNone, kThenDefer, kThenDrop };
+
 // What the control thread tells workers about one cap. A worker may see a mix of older and newer fields: none
 // of them bears on how much a cap lets through, but for `kFromLimits` and `parent`, which come with a recall.
 struct alignas(32) LaneTerms {
@@ -23,8 +26,9 @@ struct alignas(32) LaneTerms {
   static constexpr std::uint8_t kFromLimits = kUncapped | kShadow | kExempt | kBlocked;
 
   Published<std::uint8_t> flags;
-  Published<bool> repays_backlog;      // See QueuedCaps::has_room().
-  Published<bool> screens;             // See LaneRules::screen().
+  Published<bool> repays_backlog;  // See QueuedCaps::has_room().
+  Published<bool> screens;         // See LaneRules::screen().
+  Published<LaneQueue> queue;
   Published<Chance> newcomers_chance;  // For an address that AddressChances does not know.
   Published<GroupId> parent;
   Published<std::uint32_t> draw_bytes;    // How much credit to take at once.

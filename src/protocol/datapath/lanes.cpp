@@ -247,11 +247,11 @@ double Lanes::lump_to_fit(const Gate& gate) const {
 // Such TCP needs a queue, but the control thread's would cost too much, or slow it down by its delay alone.
 // Only that one knows minimums.
 bool Lanes::is_fast_tcp(const Gate& gate) const {
-  if (!gate.tcp.is_mostly_tcp() || options_.never_holds || gates_.limits(group_of(gate.cap)).shadow)
-    return false;
+  if (!gate.tcp.has_tcp() || options_.never_holds || gates_.limits(group_of(gate.cap)).shadow) return false;
   const double could_carry = has_minimum_in_use(gate) ? 0 : rate_of(gate) / tuning::kFullPacket;
   const double bar = tuning::kCheapPackets * (gate.allowance.is_lent() ? tuning::kStillDense : 1);
-  return std::max(could_carry, packets_per_second(gate)) >= bar && !is_thin(gate);
+  return std::max(could_carry, gate.tcp.is_mostly_tcp() ? packets_per_second(gate) : 0) >= bar &&
+         !is_thin(gate);
 }
 
 // More than any thread should be asked to hold.
@@ -261,12 +261,13 @@ bool Lanes::is_flood(const Gate& gate) const {
   if (packets > tuning::kFloodPackets) return true;
   if (!is_fast_tcp(gate)) return is_pressed() && packets > tuning::kDensePackets;
   // Senders that do not back off gain nothing by a queue.
-  if (packets > tuning::kCheapPackets)
-    return is_pressed() || (gate.fairness.full && gate.demand.rate() > 2 * rate_of(gate));
+  const double tcp = gate.demand.rate() * gate.tcp.part();
+  if (tcp / gate.lane.tcp_packet_bytes > leniency * tuning::kCheapPackets)
+    return is_pressed() || (gate.fairness.full && tcp > 2 * rate_of(gate));
   // Offloaded packets are few, but cost by their bytes. They give up their queue only once the thread that
   // holds them, and not their lane, has long been what slows them down.
   return polled_at_ < overrun_at_ + tuning::kStallMemory && queued_until(gate.cap) + kWindow < overrun_at_ &&
-         gate.demand.rate() > leniency * tuning::kDensePackets * tuning::kFullPacket;
+         tcp > leniency * tuning::kDensePackets * tuning::kFullPacket;
 }
 
 void Lanes::note_behind(Instant at) {
@@ -339,6 +340,8 @@ Duration Lanes::slow_depth(const Gate& gate) const {
 // cause one. One thread alone would gain nothing by it.
 bool Lanes::has_slow_room(const Gate& gate) const {
   if (!options_.threaded || gate.fairness.full || !gates_.has_pool(gate)) return false;
+  // A kernel queue's reserve keeps moving the slice, and each move would leave the lane's debt to the meter.
+  if (!gate.allowance.is_lent() && gates_.queued().has(gate.cap)) return false;
   const double seconds = to_seconds(slow_depth(gate));
   const double spare = (rate_of(gate) / (1 + seconds) - gate.demand.rate()) * seconds;
   return spare >=
@@ -462,9 +465,7 @@ void Lanes::publish(Instant now, Gate& gate) {
   terms.repays_backlog.update(!gates_.queued().has_room(gates_, gate));
   const bool queues = gate.allowance.is_lent() && is_fast_tcp(gate) && !is_flood(gate);
   const bool has_more = gates_.has_pool(gate) && !gate.slice_is_all;
-  queues_[gate.cap].update(!queues    ? LaneQueue::kNone
-                           : has_more ? LaneQueue::kThenDefer
-                                      : LaneQueue::kThenDrop);
+  terms.queue.update(!queues ? LaneQueue::kNone : has_more ? LaneQueue::kThenDefer : LaneQueue::kThenDrop);
   // Powers of two, so that the workers' copies of the terms seldom go stale.
   const auto rounded = [](double bytes) {
     return std::bit_floor(static_cast<std::uint32_t>(std::min(bytes, 0x1p30)));

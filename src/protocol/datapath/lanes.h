@@ -36,7 +36,7 @@ class Lanes {
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
   [[nodiscard]] const AddressChances& chances() const { return gates_.address_chances(); }
   [[nodiscard]] float cap_bytes(CapId cap) const { return cap_bytes_[cap].get(); }  // A second.
-  [[nodiscard]] LaneQueue queue(CapId cap) const { return queues_[cap].get(); }
+  [[nodiscard]] LaneQueue queue(CapId cap) const { return terms_[cap].queue.get(); }
   [[nodiscard]] bool never_holds() const { return options_.never_holds; }
   [[nodiscard]] std::size_t worker_count() const { return workers_.size(); }
 
@@ -132,7 +132,6 @@ class Lanes {
   Buckets buckets_;
   CapArray<LaneTerms> terms_;  // Those of an ordinary cap take no memory until it has had a lane.
   CapArray<Published<float>> cap_bytes_;
-  CapArray<Published<LaneQueue>> queues_;
   CapArray<Totals> gathered_;
   std::vector<Arrival> arrivals_;  // Kept for its memory.
 

@@ -72,7 +72,7 @@ void UsageTally::follow_limits(GroupId slot, const GroupLimits& last) {
 }
 
 void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
-  collected_at_ = now;
+  const Instant since = std::exchange(collected_at_, now);
   gather_all(now);
   if (kernel_ != nullptr) kernel_->note_all_collected(now);
   usage.insert(usage.end(), parked_.begin(), parked_.end());
@@ -85,8 +85,9 @@ void UsageTally::collect(Instant now, std::vector<Usage>& usage) {
         entry.limits.shadow ? 0 : std::reduce(entry.dropped_bytes.begin(), entry.dropped_bytes.end());
     const GroupId slot = group_of(entry.cap);
     if (slot < slots_ && entry.limits == limits_of(slot)) hand_in(entry);
+    note_slice(since, entry);
   }
-  hand_in_rest(usage);
+  hand_in_rest(since, usage);
   gather_forwarded(kBetweenGroups, kBetweenGroups + 1);
   gather_losses(kBetweenGroups);
   if (places_[kBetweenGroups] != 0) hand_in(usage.emplace_back(Usage{.cap = kBetweenGroups}));
@@ -205,8 +206,15 @@ void UsageTally::hand_in(Usage& usage) {
       bytes.lost.unknown;
 }
 
+// What passed beyond the mean slice was the pool's, which is not so for the present one.
+void UsageTally::note_slice(Instant since, Usage& usage) const {
+  const Gate* const gate =
+      usage.limits.cap(direction_of(usage.cap)) == kUnlimited ? nullptr : gates_.find(usage.cap);
+  if (gate != nullptr) usage.slice = gate->mean_share.between(since, collected_at_);
+}
+
 // Most caps have only passed packets in their lanes, so their gates have had nothing to say.
-void UsageTally::hand_in_rest(std::vector<Usage>& usage) {
+void UsageTally::hand_in_rest(Instant since, std::vector<Usage>& usage) {
   constexpr std::size_t kAhead = 8;
   usage.reserve(usage.size() + pending_.size() + 1);
   for (std::size_t i = 0; i < pending_.size(); ++i) {
@@ -215,8 +223,11 @@ void UsageTally::hand_in_rest(std::vector<Usage>& usage) {
     if (const Gate* const gate = gates_.find(later)) {
       __builtin_prefetch(&gate->allowance.meter());
       __builtin_prefetch(&gate->lane.used_at);
+      __builtin_prefetch(&gate->mean_share);
     }
+    const std::size_t place = usage.size();
     hand_in(pending_[i].first, usage);
+    if (place < usage.size()) note_slice(since, usage[place]);
   }
 }
 

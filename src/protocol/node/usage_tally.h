@@ -74,7 +74,8 @@ class UsageTally {
   [[nodiscard]] GroupId last_refuser(CapId cap);
   void hand_in(Usage& usage);
   void hand_in(CapId cap, std::vector<Usage>& usage);
-  void hand_in_rest(std::vector<Usage>& usage);
+  void hand_in_rest(Instant since, std::vector<Usage>& usage);
+  void note_slice(Instant since, Usage& usage) const;
 
   GateTable& gates_;
   KernelPath* kernel_;  // Null unless the server is attached.

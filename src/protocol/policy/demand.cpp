@@ -159,8 +159,8 @@ void DemandEstimator::restart(Evidence evidence) {
 }
 
 double DemandEstimator::memory_seconds() const {
-  return std::clamp(kMemoryArrivals * scatter_ / std::max(1.0, rate_), to_seconds(tuning::kUsualStall),
-                    to_seconds(tuning::kLongestMemory));
+  return std::clamp(std::max(kMemoryArrivals * scatter_ / std::max(1.0, rate_), 4.0 * swing_),
+                    to_seconds(tuning::kUsualStall), to_seconds(tuning::kLongestMemory));
 }
 
 }  // namespace tidegate

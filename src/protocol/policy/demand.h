@@ -23,6 +23,7 @@ struct Demand {
   std::span<const AddressBand> bands;  // Only while the owner plans, and only if it has a Census.
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
   bool pays_other_caps = false;          // Some of its packets have lately.
+  bool is_tcp = false;                   // Mostly. So it pauses, and grows only while nothing holds it up.
   double scatter = tuning::kFullPacket;  // See DemandEstimator. It is not reported.
   float guaranteed = 0;  // Of the rate, by minimums. The bands are of the rest, and known at the same times.
 
@@ -43,6 +44,9 @@ class DemandEstimator {
       : grain_(static_cast<float>(to_seconds(grain))) {}
 
   void set_grain(Duration grain) { grain_ = static_cast<float>(to_seconds(grain)); }
+
+  // The flow swings within so long a time, and pauses for as long, without meaning anything by it.
+  void expect_swings(Duration span) { swing_ = static_cast<float>(to_seconds(span)); }
 
   // Returns whether the estimate may have changed: it does so only between arrivals.
   bool add(Instant now, double bytes) {
@@ -103,9 +107,10 @@ class DemandEstimator {
   [[nodiscard]] double lasting_scatter() const;
   void restart(Evidence evidence);
   [[nodiscard]] double memory_seconds() const;
-  [[nodiscard]] double threshold(double lumps) const { return lumps * lump_ + 2 * grain_ * rate_; }
+  [[nodiscard]] double threshold(double lumps) const { return lumps * lump_ + (2 * grain_ + swing_) * rate_; }
 
   float grain_;  // Seconds.
+  float swing_ = 0;
   Instant arrived_at_ = kLongAgo;
   Duration gap_{};
   double arrival_ = 0;  // Bytes that came then, and are in nothing below yet.

@@ -242,6 +242,7 @@ class Division {
       demands_.push_back(claim.demand);
       total_ += claim.demand.rate;
       (is_dense(claim, cap_) ? dense_ : thin_) += claim.demand.rate;
+      if (claim.demand.is_tcp && is_dense(claim, cap_)) dense_tcp_ += claim.demand.rate;
     }
     // While the pool is swamped, what it is asked for is a surer measure of the others than the estimate.
     const double unseen =
@@ -268,7 +269,9 @@ class Division {
     const double needed = dense_ + tuning::kPoolReserve * thin_;
     plan_.needs_defaults = situation_.least_slice > 0 && tuning::kPoolReserve * needed + defaults > capacity_;
     const double shared = capacity_ - (plan_.needs_defaults ? 0 : defaults);
-    headroom_ = std::min(tuning::kMostHeadroom, std::max(0.0, shared - needed) / 2 / std::max(1.0, dense_));
+    headroom_ = std::max(0.0, shared - needed) / 2 / std::max(1.0, dense_);
+    // TCP sends its windows at the speed of its link, and ends its slow start for good if they have to wait.
+    if (dense_tcp_ <= dense_ / 2) headroom_ = std::min(tuning::kMostHeadroom, headroom_);
     // A far server has no tokens. Once its senders had backed off, a slice that followed them would keep them
     // so.
     const auto far_servers =
@@ -427,7 +430,8 @@ class Division {
     const double tightness =
         std::clamp((plan_.load - tuning::kNoLongerFull) / (1 - tuning::kNoLongerFull), 0.0, 1.0);
     const double kept = std::max(margin, tuning::kErrors * claim.demand.noise / 2) + tuning::kFinestChange;
-    return {settle(claim, fair * (1 + headroom_ - tightness * kept), (headroom_ + tightness * kept) / 2)};
+    return {settle(claim, fair * (1 + headroom_ - tightness * kept),
+                   (std::min(headroom_, tuning::kMostHeadroom) + tightness * kept) / 2)};
   }
 
   // The slice for `rate`, unless the present one is within `tolerance` of it.
@@ -445,6 +449,7 @@ class Division {
   absl::InlinedVector<Demand, 8> demands_;
   double total_ = 0;
   double dense_ = 0;
+  double dense_tcp_ = 0;
   double thin_ = 0;
   double far_ = 0;  // What far servers are to pass.
   double least_far_rate_ = 0;

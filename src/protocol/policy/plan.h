@@ -30,8 +30,8 @@ struct Claim {
   bool is_live = false;        // Its flow has lasted for a while, and has lately asked or risen.
   bool has_lulls = false;      // Its cap is only just full, so by chance it often offers less than its part.
   bool has_new_slice = false;  // One that has had no time to save anything.
-  bool is_alone = false;       // It is thin, but no other server has traffic, and it pays no other cap.
-  Duration round_trip{};       // With `frame_wait`.
+  bool is_alone = false;  // It is thin or TCP, but no other server has traffic, and it pays no other cap.
+  Duration round_trip{};  // With `frame_wait`.
   Duration frame_wait{};  // In a large region, each step of a slice's move waits this long. Tokens do not.
   double passing = 1;     // The part of its demand that the cap has lately had room for.
 

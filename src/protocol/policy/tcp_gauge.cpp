@@ -14,14 +14,17 @@ namespace {
 }  // namespace
 
 void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shaper, Duration lane_wait) {
-  if (!is_tcp && tcp_part_ == 0) return;
+  if (!is_tcp && tcp_part_ == 0 && !has_tcp()) return;
   // A lane's report stands for many packets, and must outweigh one that the control thread has seen itself.
   const double memory =
       std::max(tuning::kMostLumps * tuning::kFullPacket, shaper.rate() * to_seconds(tuning::kTcpQueue));
   const double weight = std::min(bytes / memory, 1 / tuning::kMostLumps);
   tcp_part_ += static_cast<float>(((is_tcp ? 1 : 0) - tcp_part_) * weight);
   if (tcp_part_ < 1e-6F) tcp_part_ = 0;
+  if (is_tcp && tcp_part_ > tuning::kFloorMargin) notable_until_ = now + tuning::kOverloadMemory;
   const double gap = to_seconds(std::min<Duration>(now - std::exchange(counted_at_, now), kWindow));
+  const double pause = gap < to_seconds(tuning::kLongestPlanGap) ? gap : 0;
+  pause_ = static_cast<float>(std::max(pause, pause_ * (1 - gap / to_seconds(tuning::kOverloadMemory))));
   const double wait =
       to_seconds(std::min(std::max(shaper.wait(now, shaper.rate()), lane_wait), tuning::kTcpQueue));
   wait_ += static_cast<float>((wait - wait_) * gap / (gap + 2 * to_seconds(tuning::kTcpQueue)));

@@ -16,7 +16,14 @@ class TcpGauge {
   // `bytes` have been offered to `shaper`, or to a lane at which packets wait for `lane_wait`.
   void count(Instant now, double bytes, bool is_tcp, const Shaper& shaper, Duration lane_wait = {});
 
+  [[nodiscard]] double part() const { return tcp_part_; }
   [[nodiscard]] bool is_mostly_tcp() const { return tcp_part_ > 0.5F; }
+
+  // Whether it has lately had so much that a cap could miss its floor without it.
+  [[nodiscard]] bool has_tcp() const { return is_mostly_tcp() || counted_at_ < notable_until_; }
+
+  // The longest recent pause after which TCP went on. On a long path, each window is a train.
+  [[nodiscard]] Duration pause() const { return is_mostly_tcp() ? from_seconds(pause_) : 0s; }
 
   // How many times its rate the traffic counts as demand. Shares then move to where the queues are longest,
   // until all are alike.
@@ -29,12 +36,14 @@ class TcpGauge {
   void count_waste(double gap, double bytes, double share);
 
   float tcp_part_ = 0.5;  // Of the latest bytes. So the first packet decides, until more have come.
-  float wait_ = 0;        // Seconds, on average.
+  float pause_ = 0;
+  float wait_ = 0;  // Seconds, on average.
   // Seconds of the share. The first two are of a short queue, whatever the real one is.
   float backlog_ = 0;
   float overflow_ = 0;  // That no lull has had a use for yet.
   float margin_ = 0;    // That the buffer needs beyond such a queue.
   Instant counted_at_ = kLongAgo;
+  Instant notable_until_ = kLongAgo;
 };
 
 }  // namespace tidegate

@@ -97,6 +97,7 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_reserve_if_silent(report.reserve.if_silent);
   out.set_process(report.reserve.process);
   write_queued_bytes(report.reserve.bytes, out);
+  out.set_is_tcp(report.demand.is_tcp);
   if (report.demand.rate <= 0) return;
   out.set_rate(static_cast<float>(report.demand.rate));
   out.set_lump(static_cast<std::uint32_t>(report.demand.lump));
@@ -162,7 +163,8 @@ Report read(const wire::SliceReport& in) {
        std::min(1.0, in.noise_thousandths() / 1000.0),
        {},
        within(in.limit(), 0, kHighestRate),
-       in.pays_other_caps()},
+       in.pays_other_caps(),
+       in.is_tcp()},
       static_cast<FairnessVersion>(in.fairness()),
       {held_share(in.reserve()), held_share(in.reserve_if_silent()), in.process(), read_queued_bytes(in)}};
 }

@@ -148,9 +148,10 @@ class CorePolicer {
   [[nodiscard]] static const AddressChances& chances() { return shared().chances; }
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return account(stop).notes; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
-  [[nodiscard]] bool drops_overflow(const Stop& stop) const {
-    return may_draw_ && !would_be_cut_ && stop.is(LaneTerms::kDrops);
+  [[nodiscard]] bool drops_overflow(const Stop& stop, bool is_tcp) const {
+    return may_draw_ && !would_be_cut_ && stop.drops(is_tcp);
   }
+  [[nodiscard]] static Duration queue_wait(Instant /*now*/, const Stop& /*stop*/) { return {}; }
   [[nodiscard]] bool has_credit(const Stop& stop, std::uint32_t length) {
     return !is_recalled(stop) && credit(stop).left >= length;
   }
