@@ -114,8 +114,8 @@ TEST_F(FastTcp, WhatHasWaitedItsTimeGoesToAPoolThatHasRoom) {
 
 TEST_F(FastTcp, PacedSenderThatFillsItsSliceAsksForMoreOfACapWithRoom) {
   server.gates().advise(server.now, {kIn, 1, {}, /*slice_is_all=*/false});
-  run(500ms, {tcp(kOffloaded)});
-  run(500ms, {tcp(kOffloaded * 0.994)});
+  run(250ms, {tcp(kOffloaded)});
+  run(750ms, {tcp(kOffloaded * 0.994)});
   EXPECT_LE(worker.held(), 1);
   EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
 }
