@@ -38,5 +38,25 @@ TEST(SlowLane, LeavesAPacketThatIsLongerThanItsBucketToTheSlice) {
   EXPECT_EQ(rig.batch(0, {}), 9000);
 }
 
+// The queue's reserve keeps moving the slice, and each raise takes a slow lane back with its debt.
+TEST(SlowLane, DoesNotKeepHoldingACapWithRoomBehindAKernelQueue) {
+  WorkerRig rig(2, false, kSmallCap);
+  rig.grant(WorkerRig::kEven);
+  rig.idle(1s);
+  BacklogBoard& queue = rig.coordinator.worker(0).backlog();
+  queue.add({kNoGroup, 1}, rig.coordinator.worker(0).enforced_caps({kNoGroup, 1}), 15'000);
+  std::size_t most_held = 0;
+  for (int i = 0; i < 600; ++i) {
+    queue.set_oldest(rig.now - 50ms);
+    if (i % 10 == 0) rig.grant(WorkerRig::kEven - i / 10 % 2 * (WorkerRig::kEven / 50));
+    rig.batch(0, train(1, 1500));
+    rig.idle(10ms);
+    rig.batch(0, {});
+    if (i >= 100) most_held = std::max(most_held, rig.coordinator.worker(0).held());
+  }
+  EXPECT_LE(most_held, 1);
+  EXPECT_EQ(rig.passed_bytes, 600 * 1500);
+}
+
 }  // namespace
 }  // namespace tidegate
