@@ -4,6 +4,7 @@ Usage: test_attach_standby.py TIDEGATE_PROGRAM [TEST]
 """
 import contextlib
 import os
+import pathlib
 import signal
 import socket
 import sys
@@ -96,7 +97,7 @@ class Standby(RouterTest):
         self.expect_full_cap(flow, cap=CAP / 2)
         self.assertIn("even-shares", self.router.ask("metrics")[1] + self.router.tidegate("status --json"))
 
-    def test_takes_over_without_allocators(self):
+    def test_known_issue_takes_over_without_allocators_but_waits_as_at_a_start(self):
         self.router.await_standby()
         self.router.nodes["a0"].send_signal(signal.SIGSTOP)
         eventually(lambda: self.router.ask("readyz") == (200, "headless\n"))
@@ -107,6 +108,7 @@ class Standby(RouterTest):
             since = time.time()
             eventually(lambda: fullest_second(flow, since=since) > 0.8 * CAP)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+        self.assertGreater(longest_gap(flow), LONGEST_GAP, "the known issue has gone")
 
     def test_stays_put_while_the_whole_server_is_paused_again_and_again(self):
         before = self.router.await_standby()
@@ -129,6 +131,16 @@ class Standby(RouterTest):
         self.assertNotIn("tg-", run("ip link", "router"))
         run(self.router.node_command("detach"))
 
+    def test_one_that_is_still_loading_starts_in_place_of_a_dead_server(self):
+        server, standby = self.router.await_standby()
+        children = pathlib.Path("/proc/{0}/task/{0}/children".format(self.router.nodes["s0"].pid))
+        os.kill(standby, signal.SIGKILL)
+        eventually(lambda: set(children.read_text().split()) - {str(server), str(standby)})
+        time.sleep(0.1)
+        os.kill(server, signal.SIGKILL)
+        self.assertNotEqual(self.router.await_standby(other_than=standby)[0], server)
+        eventually(self.router.is_leased)
+
     def test_outlives_its_main_process_and_feeds_the_watchdog(self):
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
             systemd.bind(str(self.router.folder / "notify"))
@@ -136,6 +148,7 @@ class Standby(RouterTest):
             self.router.environment["NOTIFY_SOCKET"] = systemd.getsockname()
             self.router.await_standby()
             self.router.nodes["s0"].kill()
+            self.router.nodes["s0"].wait()
             self.strike(signal.SIGKILL)
             eventually(self.router.is_leased)
             self.router.start_server()

@@ -79,7 +79,7 @@ bool has_ended(const std::future<void>& job) { return job.wait_for(0s) == std::f
 // Polices until the host has left.
 absl::Status serve(const Program& program, Attachment& attachment, std::vector<Taps>& taps,
                    KernelCores& kernel, ServerHost& host, Process& process,
-                   absl::FunctionRef<void()> each_turn) {
+                   absl::FunctionRef<std::jthread()> inherit, absl::FunctionRef<void()> each_turn) {
   host.count_unread_with(std::bind_front(&KernelCores::hand_in, &kernel));
   TableLoan table(program, host.node().addresses());
   std::deque<TapPort> ports;
@@ -87,6 +87,7 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
+  const std::jthread settling = inherit();
   kernel.note_start(local_now());
 
   // Last, so that a start which fails leaves the devices as they were. The node wins its lease meanwhile.
@@ -165,8 +166,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     if (!has_outlasted) return absl::OkStatus();
   }
   {
-    TIDEGATE_ASSIGN(const std::jthread settling,
-                    predecessor.succeed(file, entry.id, host, process.faults(), plane));
+    TIDEGATE_TRY(predecessor.start(file, entry.id, host, process.faults()));
     if (handover) host.inherit(*handover);
     estate->stalls = predecessor.stalls();
     standby::SuccessorPort successor_port(entry, host, estate, successor);
@@ -192,7 +192,9 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
       if (!stopping.valid()) stopping = std::async(std::launch::async, [&] { attachment.stop(); });
       if (has_ended(stopping)) successor_port.make_way();
     };
-    TIDEGATE_TRY(serve(program, attachment, taps, kernel, host, process, each_turn));
+    TIDEGATE_TRY(serve(
+        program, attachment, taps, kernel, host, process, [&] { return predecessor.inherit(host, plane); },
+        each_turn));
   }
   if (!successor && entry.has_standby) unpin_unused();
   attachment.stop();

@@ -67,7 +67,8 @@ void write_feed(const Fd& line, NodeId node, const wire::Envelope& envelope) {
 
 bool read_one(const Fd& line, absl::FunctionRef<void(Message&)> take) {
   const ssize_t size = recv(line.get(), nullptr, 0, MSG_PEEK | MSG_TRUNC);
-  if (size <= 0) return size < 0 && errno == EAGAIN;
+  // An end that closes with unread messages says so once, ahead of its own.
+  if (size <= 0) return size < 0 && (errno == EAGAIN || errno == ECONNRESET);
   std::string bytes(size, '\0');
   iovec whole{bytes.data(), bytes.size()};
   DescriptorSpace space;

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "base/status.h"
+#include "lease/terms.h"
 #include "net/clock.h"
 #include "net/socket.h"
 #include "store/snapshot_file.h"
@@ -45,8 +46,10 @@ const char* fate_of(ThreadState state) {
 }  // namespace
 
 Predecessor::Predecessor(const std::filesystem::path& directory, const Service& service)
-    : service_(service), line_(call_line(directory)) {
-  if (service.is_standby()) write(line_, {.kind = Header::kStandsBy});
+    : service_(service), directory_(directory), line_(call_line(directory)) {
+  if (!service.is_standby()) return;
+  write(line_, {.kind = Header::kStandsBy});
+  write(line_, {.kind = Header::kEstate});  // The old process may die while this one loads its programs.
 }
 
 bool Predecessor::has_hung_up() const {
@@ -101,7 +104,7 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
   if (!service_.is_standby()) spdlog::info("it is running already: loading the table, to take over");
   // The answers come before any of the table.
   write(line_, {.kind = Header::kKeyProof}, seal_frame(host.keys(), entry.id, entry.id, {}));
-  write(line_, {.kind = Header::kEstate});
+  if (!service_.is_standby()) write(line_, {.kind = Header::kEstate});
   bool has_read = false;
   const auto read = [&] {
     has_read = false;
@@ -185,7 +188,7 @@ bool Predecessor::is_cut_short(Instant now) {
       is_there_ ? vigil_.look(now, {estate_->turns, estate_->estate.can_hand_over, estate_->stalls},
                               std::bind_front(&Predecessor::read_state, this))
                 : read_state();
-  if (vigil_.has_found_asleep()) write(line_, {.kind = Header::kWake});
+  if (vigil_.should_wake()) write(line_, {.kind = Header::kWake});
   if (!state || (state != ThreadState::kDying && !kill())) return false;
   if (state != ThreadState::kDying || !has_asked_) spdlog::warn("the running process {}", fate_of(*state));
   stalls_ = estate_->stalls + (state == ThreadState::kBlocked || state == ThreadState::kRunnable ? 1 : 0);
@@ -207,41 +210,43 @@ bool Predecessor::kill() const {
   return true;
 }
 
-bool Predecessor::has_gone(Duration patience) const {
-  pollfd state{.fd = belongings_[kProcess].get(), .events = POLLIN};
-  return poll(&state, 1, static_cast<int>(patience / 1ms)) > 0;
+// Its files and their locks are free only once its memory has been, which can take a second.
+void Predecessor::await_disk(const std::stop_token& stop) const {
+  pollfd exit{.fd = belongings_[kProcess].get(), .events = POLLIN};
+  while (poll(&exit, 1, kExitPoll / 1ms) <= 0 && !stop.stop_requested()) {
+  }
+  store::sync_directory(directory_).IgnoreError();
 }
+
+Instant Predecessor::its_now() const { return estate_->clock_origin + (local_now() - clock_origin()); }
 
 Will Predecessor::read_will_from(DataPlane& plane) const {
-  const Instant its_now = estate_->clock_origin + (local_now() - clock_origin());
-  return read_will(its_now, estate_->estate, std::bind_front(&DataPlane::earlier_bucket, &plane));
+  return read_will(its_now(), estate_->estate, std::bind_front(&DataPlane::earlier_bucket, &plane));
 }
 
-absl::StatusOr<std::jthread> Predecessor::succeed(const RegionFile& file, NodeId self, ServerHost& host,
-                                                  const Faults* faults, DataPlane& plane) {
-  if (!estate_) {
-    TIDEGATE_TRY(host.start(file, faults));
-    if (const auto usage = plane.take_earlier_usage({})) host.monitor().bill_predecessor(*usage);
-    return std::jthread();
-  }
-  const auto await_disk = [this, directory = file.directory_of(self)](const std::stop_token& stop) {
-    while (!has_gone(kExitPoll) && !stop.stop_requested()) {
-    }
-    store::sync_directory(directory).IgnoreError();
-  };
-  if (!estate_->estate.can_hand_over) await_disk({});  // Its record of an outage may be half written.
-  TIDEGATE_TRY(host.start(
+absl::Status Predecessor::start(const RegionFile& file, NodeId self, ServerHost& host, const Faults* faults) {
+  if (!estate_) return host.start(file, faults);
+  const Estate& estate = estate_->estate;
+  const bool has_handover =
+      estate.can_hand_over && its_now() < estate.noted_at.load() + kLeaseLength + kGraceLength;
+  if (!has_handover) await_disk({});  // Its record of an outage may be half written.
+  Transport::Sockets control{std::move(belongings_[kControlListener]),
+                             std::move(belongings_[kControlDatagrams]), std::move(belongings_[kReminders])};
+  return host.start(
       file, faults,
-      ServerHost::Sockets{{std::move(belongings_[kControlListener]),
-                           std::move(belongings_[kControlDatagrams]), std::move(belongings_[kReminders])},
-                          std::move(belongings_[kHealthListener]),
-                          estate_->estate.is_ready && estate_->estate.can_hand_over}));
-  // As late as can be, since what it has paid for flows until then.
+      {std::move(control), std::move(belongings_[kHealthListener]), estate.is_ready && has_handover});
+}
+
+std::jthread Predecessor::inherit(ServerHost& host, DataPlane& plane) {
+  if (!estate_) {
+    if (const auto usage = plane.take_earlier_usage({})) host.monitor().bill_predecessor(*usage);
+    return {};
+  }
   if (plane.find_earlier(estate_->data_plane)) {
     plane.fence_earlier();
     host.inherit(read_will_from(plane));
   }
-  return std::jthread([this, await_disk, &host, &plane](const std::stop_token& stop) {
+  return std::jthread([this, &host, &plane](const std::stop_token& stop) {
     await_disk(stop);
     if (stop.stop_requested()) return;
     host.loop().post([&host, usage = plane.take_earlier_usage(estate_->recorded)] {

@@ -35,10 +35,13 @@ class Predecessor final : public Outbox {
   [[nodiscard]] absl::StatusOr<bool> outlast(const RegionFile& file, const RegionFile::Server& entry,
                                              ServerHost& host, Process& process, DataPlane& plane);
 
-  // Starts the host with all that the last process has left, whether or not that was running. The result
-  // waits for its disk and its last usage, and must end before the host and the plane.
-  [[nodiscard]] absl::StatusOr<std::jthread> succeed(const RegionFile& file, NodeId self, ServerHost& host,
-                                                     const Faults* faults, DataPlane& plane);
+  // Starts the host, on the last process's sockets if that has left them. It need not have been running.
+  [[nodiscard]] absl::Status start(const RegionFile& file, NodeId self, ServerHost& host,
+                                   const Faults* faults);
+
+  // Call it just before this process forwards, since what the last one has paid for flows until then. The
+  // result waits for its disk and its last usage, and must end before the host and the plane.
+  [[nodiscard]] std::jthread inherit(ServerHost& host, DataPlane& plane);
 
   // For this process's own estate.
   [[nodiscard]] unsigned stalls() const { return stalls_; }
@@ -57,11 +60,13 @@ class Predecessor final : public Outbox {
   [[nodiscard]] absl::Status check_ports(const RegionFile::Server& entry, const Region& region) const;
   [[nodiscard]] bool is_cut_short(Instant now);
   [[nodiscard]] ThreadState read_state() const;
+  [[nodiscard]] Instant its_now() const;  // By the old process's clock.
   [[nodiscard]] Will read_will_from(DataPlane& plane) const;
   [[nodiscard]] bool kill() const;
-  [[nodiscard]] bool has_gone(Duration patience) const;
+  void await_disk(const std::stop_token& stop) const;
 
   const Service& service_;
+  std::filesystem::path directory_;
   Fd line_;
   absl::Status refusal_;
   std::optional<Addresses> addresses_;

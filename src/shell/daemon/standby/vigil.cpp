@@ -55,4 +55,8 @@ std::optional<ThreadState> Vigil::look(Instant now, const Signs& signs,
   return is_time ? std::optional(state) : std::nullopt;
 }
 
+bool Vigil::should_wake() const {
+  return state_ == ThreadState::kBlocked && in_state_ >= kBlockedPatience / 5;
+}
+
 }  // namespace tidegate::standby

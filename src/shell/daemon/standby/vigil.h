@@ -35,9 +35,8 @@ class Vigil {
   [[nodiscard]] std::optional<ThreadState> look(Instant now, const Signs& signs,
                                                 absl::FunctionRef<ThreadState()> read_state);
 
-  // Whether it has just begun to find the thread asleep. Wake it then: its timer may be on a virtual
-  // processor that its host does not run.
-  [[nodiscard]] bool has_found_asleep() const { return state_ == ThreadState::kBlocked && in_state_ == 0s; }
+  // Whether the thread has overslept. Its timer may be on a virtual processor that its host does not run.
+  [[nodiscard]] bool should_wake() const;
 
  private:
   Instant looked_at_ = kLongAgo;
