@@ -6,7 +6,7 @@
 
 **Cause.** Only the daemon can hold packets to a share. The kernel by itself can only pass all of them.
 
-**Still open.** The manual now says so of `forward-all` and a trial alone.
+**Still open** without a standby, which keeps the override. The manual now says so of `forward-all` and a trial alone.
 
 **Test.** `Operations.test_known_issue_even_shares_outlast_a_crash`.
 

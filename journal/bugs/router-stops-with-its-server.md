@@ -6,8 +6,10 @@
 
 **Cause.** Only the daemon renews the lease, and the kernel passes nothing without one.
 
-**Still open.** Another router must take the traffic. A reload is much quicker than a stop and a start.
+**Fix.** [A standby](../standby.md) takes over. `tests/network/test_attach_standby.py` and the second checker's part `daemons` test it.
 
-**Test.** `test_known_issue_forwards_while_its_server_restarts_*` in `tests/network/test_attach_known_issues.py`. It requires the cap throughout, and a full second afterwards.
+**Still open.** It is as before if both processes die, or the second is not ready yet. A server without a lease has nothing to hand
+over, so its standby waits as at a start.
 
-**What was tried.** Nothing new. Passing packets meanwhile would break the caps, and [a caretaker](../handover.md) would keep a stopped server forwarding.
+**Test.** `test_known_issue_forwards_while_its_server_restarts_*` in `tests/network/test_attach_known_issues.py`, and
+`test_known_issue_takes_over_without_allocators_*`. They require the cap throughout, and a full second afterwards.
