@@ -255,6 +255,34 @@ TEST_F(Verdicts, APacketOfACapWithoutALaneGoesToTheDaemonUnbilled) {
   EXPECT_THAT(send({{program->port_out, kOutside, kWaitingMember}}), has({kHandedOver}));
 }
 
+TEST_F(Verdicts, MostOfAFloodAtAFullCapWithoutALaneNeverReachesTheDaemon) {
+  LaneTerms& terms = program->first_pages.lanes().terms[ingress(kWaiting)];
+  terms.screens.set(true);
+  terms.newcomers_chance.set(kCertain / 100);
+  int handed_over = 0;
+  for (int i = 0; i < 800; ++i)
+    handed_over += send({{program->port_out, kOutside, kWaitingMember}}).actions[0] == kHandedOver ? 1 : 0;
+  terms.screens.set(false);
+  EXPECT_NEAR(handed_over, 800 / 16, 35);
+}
+
+TEST_F(Verdicts, APacketThatTheDaemonHasNoRoomForIsStillDemand) {
+  const auto take_demand = [] {
+    std::int64_t bytes = 0;
+    for (CoreMemory& core : program->cores)
+      core.arrivals.take_all([&](const Arrival& arrival) { bytes += arrival.key == 0 ? arrival.bytes : 0; });
+    for (CapPage& page : program->first_pages.items.subspan(kFirstCorePage))
+      bytes += std::exchange(page.account(ingress(kWaiting)).notes.other_demand, 0);
+    return bytes;
+  };
+  std::ignore = take_demand();
+  CapState& state = program->first_pages.lanes().states[ingress(kWaiting)];
+  state.unread += kHandovers;
+  EXPECT_THAT(send({{program->port_out, kOutside, kWaitingMember}}), has({kDropped}));
+  state.unread -= kHandovers;
+  EXPECT_GE(take_demand(), kLength);
+}
+
 TEST_F(Verdicts, WithoutADaemonOnlyTheMachinesOwnPacketsPass) {
   daemon_runs_ = false;
   EXPECT_THAT(send({{program->port_in, kBlockedMember, kRouter}}), has({kPassed}));

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "enforce/share.h"
-#include "policy/derived.h"
+#include "policy/tuning.h"
 
 namespace tidegate {
 
@@ -18,11 +18,12 @@ class ChurnBudget {
     is_full_ = is_full;
     if (!was_full_lately) unsettled_at_ = kNever;
     if (!is_full || round_trip == 0s) return;
-    const bool has_settled = now >= unsettled_at_ + kSettledAfter;
+    const bool has_settled = now >= unsettled_at_ + tuning::kSettledAfter;
     if (unsettled_at_ == kNever ||
         (has_settled && round_trip > 2 * (settled_trip_ + tuning::kCheapRoundTrip)))
       unsettled_at_ = now;
-    settled_trip_ = now >= unsettled_at_ + kSettledAfter ? std::min(settled_trip_, round_trip) : round_trip;
+    settled_trip_ =
+        now >= unsettled_at_ + tuning::kSettledAfter ? std::min(settled_trip_, round_trip) : round_trip;
   }
 
   // A pool that `bridges` a long hole has packets that would be dropped for blocking a new slice.
@@ -37,11 +38,8 @@ class ChurnBudget {
   }
 
  private:
-  // The floor is owed from 1 s. By then the last packets of a move have left, and so has their burst.
-  static constexpr Duration kSettledAfter = 1s - tuning::kPromisedHold - tuning::kLongestBurst;
-
   [[nodiscard]] bool is_settling(Instant now) const {
-    return is_full_ && now >= unsettled_at_ && now < unsettled_at_ + kSettledAfter;
+    return is_full_ && now >= unsettled_at_ && now < unsettled_at_ + tuning::kSettledAfter;
   }
 
   Instant spent_until_ = kLongAgo;  // Past moves have used the allowance up to then.

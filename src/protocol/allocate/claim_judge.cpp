@@ -83,7 +83,7 @@ void ClaimJudge::judge_moves(Instant now) {
   churn_.follow(now, cap_.is_full() && cap_.offered > tuning::kFullLoad, cap_.was_full_lately(now),
                 from_seconds(trips / std::max(1.0, staying)));
   const bool hops =
-      cap_.was_full_lately(now) && hopped > tuning::kSurgeLoad * std::max(staying, cap_.bytes_a_second());
+      cap_.was_full_lately(now) && hopped > tuning::kHoppingPart * std::max(staying, cap_.bytes_a_second());
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     // A newcomer may have been given a crumb just before the old flow's end showed.
     const double held = bytes_per_second(ledger_.granted(claims_.server(i)), cap_.rate);

@@ -16,10 +16,9 @@ bool FlowHistory::follow(Instant now, const Change& change) {
     hopped_at_ = now;
   }
 
-  // It was a pulse, so more may follow, and their first asks will come before their reports. The
-  // floor could bear one in each second.
+  // It was a pulse, so more may follow, and their first asks will come before their reports.
   if (now < surged_at_ + tuning::kLongestPulse && tuning::kSurgeRise * rate < change.before)
-    surges_until_ = now + 1s + tuning::kLongestPulse + tuning::kPulseHold;
+    surges_until_ = now + tuning::kPulseMemory;
   if (!change.is_full ||
       rate <= std::max(tuning::kSurgeRise * change.before, tuning::kSurgeLoad * change.cap))
     return false;

@@ -30,6 +30,10 @@ class AddressChances {
     return kUnknown;
   }
 
+  void prefetch(CapId cap, MemberKey key) const {
+    __builtin_prefetch(&sets_[hash_of(cap, key) >> kSetShift]);
+  }
+
   // Does nothing if all the places for the address are taken.
   void set(CapId cap, MemberKey key, Chance chance) {
     const std::uint64_t hash = hash_of(cap, key);

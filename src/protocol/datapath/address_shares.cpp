@@ -77,7 +77,9 @@ void AddressShares::count_passed(MemberKey key, double bytes) {
 void AddressShares::publish(MemberKey key) {
   Entry* const entry = find(key);
   if (entry == nullptr) return;
-  entry->is_published = true;
+  // In one huge page, or each look-up would walk the page tables.
+  if (!std::exchange(entry->is_published, true))
+    room_.sets.populate(sizeof(AddressChances) / sizeof(AddressChances::Set) - 1);
   republish(*entry);
 }
 

@@ -7,9 +7,6 @@
 namespace tidegate {
 namespace {
 
-// An estimate with twice the doubt of a settled one is too rough to say how large its lumps are.
-constexpr double kRoughEstimate = 2 * tuning::kFairnessChange;
-
 void filter_pulse(Instant now, Gate& gate) {
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
   // So much demand without a slice may be the last pulse itself, which must not be put back.
@@ -67,7 +64,8 @@ void filter_pulse(Instant now, Gate& gate) {
   if (gate.pays_other_caps(now) != gate.told.pays_other_caps) return true;
   // The first trains are taken for smaller ones, and must not keep the slice that this got them.
   const double lumps = gate.demand.lump() / gate.told.lump;
-  if (doubt > kRoughEstimate) return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
+  if (doubt > tuning::kRoughEstimate)
+    return lumps > 2 && gate.has_own_slice && slice > 0 && gate.fairness.full;
   return lumps > 2 || lumps < 0.5;
 }
 

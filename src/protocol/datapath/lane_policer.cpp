@@ -45,18 +45,22 @@ void LanePolicer::begin(Instant now, bool current) {
     worker_credit_.waive(cap_id(kNoGroup, direction), false);
 }
 
-void LanePolicer::prefetch(CapId cap) const {
-  __builtin_prefetch(&lanes_.terms(cap));
-  __builtin_prefetch(&notes_[cap], 1);
-  worker_credit_.prefetch_draw(cap);
-}
-
 inline const Bucket& LanePolicer::bucket(const Stop& stop) const { return lanes_.buckets()[stop.cap]; }
 
-inline const AddressChances& LanePolicer::chances() const { return lanes_.chances(); }
+inline Chance LanePolicer::chance(const Stop& stop) const {
+  return lanes_.chances().find(stop.cap, stop.key);
+}
 
 inline MemberKey LanePolicer::member_key(const Address& address) const {
   return has_scopes_ ? key_of(addresses_.as_member(address)) : key_of(address.in({}));
+}
+
+void LanePolicer::prefetch(CapId cap, const PacketHeader& header) const {
+  __builtin_prefetch(&notes_[cap], 1);
+  worker_credit_.prefetch_draw(cap);
+  if ((lanes_.terms(cap).flags.get() & LaneTerms::kFull) == 0 || has_scopes_) return;
+  const std::array ends = {&header.destination, &header.source};
+  lanes_.chances().prefetch(cap, member_key(*ends[static_cast<std::size_t>(direction_of(cap))]));
 }
 
 inline bool LanePolicer::drops_overflow(const Stop& stop, bool is_tcp) const {
@@ -66,6 +70,10 @@ inline bool LanePolicer::drops_overflow(const Stop& stop, bool is_tcp) const {
 inline void LanePolicer::sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand,
                                 bool has_passed) {
   rules().sample(now, stop, length, demand, has_passed);
+}
+
+inline void LanePolicer::report(Instant now, const Stop& stop, std::uint32_t length, bool is_tcp) {
+  rules().report(now, stop, length, is_tcp);
 }
 
 inline bool LanePolicer::try_report(const Arrival& arrival) {
@@ -158,7 +166,7 @@ void LanePolicer::start_waiting(Instant now, const PacketHeader& header, const C
   for (const Stop& stop : route_of(charge)) {
     if (stop.is(LaneTerms::kUncapped)) continue;
     notes_[stop.cap].other_demand += charge.length;
-    rules().report(now, stop, header);
+    report(now, stop, header.length, header.is_tcp());
   }
 }
 

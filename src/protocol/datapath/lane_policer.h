@@ -37,7 +37,7 @@ class LanePolicer {
 
   // These are for a packet that the credit in hand does not simply pay for. The first starts reading what the
   // second will need.
-  void prefetch(CapId cap) const;
+  void prefetch(CapId cap, const PacketHeader& header) const;
   [[nodiscard]] Ruling police(Instant now, const PacketHeader& header, const Charge& charge);
 
   // For a packet that is about to be held: see LaneRules.
@@ -99,7 +99,7 @@ class LanePolicer {
   // ---- For those rules
 
   [[nodiscard]] const Bucket& bucket(const Stop& stop) const;
-  [[nodiscard]] const AddressChances& chances() const;
+  [[nodiscard]] Chance chance(const Stop& stop) const;
   [[nodiscard]] MemberKey member_key(const Address& address) const;
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return notes_[stop.cap]; }
   [[nodiscard]] bool drops_overflow(const Stop& stop, bool is_tcp) const;
@@ -117,6 +117,8 @@ class LanePolicer {
   void spend(const Stop& stop, std::uint32_t length) { worker_credit_.spend(stop.cap, length); }
   [[nodiscard]] std::uint64_t spent(const Stop& stop) const { return worker_credit_.spent(stop.cap); }
   void sample(Instant now, const Stop& stop, std::uint32_t length, std::uint64_t demand, bool has_passed);
+  void report(Instant now, const Stop& stop, std::uint32_t length, bool is_tcp);
+  static void blur(const auto& /*route*/) {}
   void note_counts(const Stop& stop) { drop_marks_.mark(stop.cap); }
   void note_drop(auto& route, const Stop& refuser, std::uint32_t length);
   [[nodiscard]] std::int64_t report_slot() const { return report_slot_; }

@@ -41,7 +41,8 @@ void Lanes::read_arrivals(Instant now) {
           mean_with(gate.lane.tcp_packet_bytes, static_cast<float>(std::max(1U, arrival.length)));
     const auto bytes = static_cast<double>(arrival.bytes);
     if (gate.lane.screens && gates_.has_pool(gate) && !gate.slice_is_all) gate.unasked_demand += bytes;
-    if (gate.lane.is_small && gate.allowance.is_lent()) count_held(now, bytes / gate.lane.packet_bytes);
+    if (gate.allowance.is_lent() ? gate.lane.is_small : gate.lane.screens)
+      count_held(now, bytes / gate.lane.packet_bytes);
     gate.tcp.count(now, bytes, arrival.is_tcp, gate.shaper, follow_queue(now, gate, bytes));
     gates_.count_demand(now, gate, static_cast<float>(arrival.bytes), std::min(arrival.at, now));
   }

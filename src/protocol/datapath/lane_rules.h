@@ -33,14 +33,14 @@ struct LaneNotes {
 
 // One of the caps that a packet must pass.
 struct LaneStop : Prospect {
-  const LaneTerms* terms;
   MemberKey key;  // 0 unless its address has been looked up.
   std::uint8_t flags;
   bool refuses;
   bool is_newcomer;
+  const LaneTerms* terms;  // Last, for the kernel: see CorePolicer::blur().
 
   [[nodiscard]] static LaneStop at(CapId cap, const LaneTerms& terms) {
-    return {{cap, kCertain, kCertain, false, false}, &terms, 0, terms.flags.get(), false, false};
+    return {{cap, kCertain, kCertain, false, false}, 0, terms.flags.get(), false, false, &terms};
   }
   [[nodiscard]] bool is(std::uint8_t flag) const { return (flags & flag) != 0; }
   [[nodiscard]] bool has_queue() const { return terms->queue.get() != LaneQueue::kNone; }
@@ -55,7 +55,8 @@ using LaneOverflows = std::array<CapId, 2>;  // By Direction: a lane that had no
 
 struct LaneRuling {
   Verdict verdict = Verdict::kDrop;  // kHold leaves the packet to the control thread.
-  LaneOverflows overflowed{};
+  // In a register of its own. Sharing one went through memory, and waited for every earlier store.
+  alignas(8) LaneOverflows overflowed{};
 };
 
 // A shadow packet that has left, and that its lanes could not judge.
@@ -79,6 +80,7 @@ class LaneRules {
     LaneRuling ruling{Verdict::kForward};
     bool defers = false;
     for (auto& stop : route) {
+      core_.blur(route);
       const Fit fits = fit(now, stop, header.length, precedence);
       const bool enforced = !stop.is(LaneTerms::kShadow);
       if (fits == Fit::kMarked && enforced && ruling.verdict == Verdict::kForward)
@@ -128,6 +130,7 @@ class LaneRules {
     for (auto& stop : route) {
       if (stop.is(LaneTerms::kFull)) look_up(header, stop);
     }
+    core_.blur(route);
     return rank(route, roll());
   }
 
@@ -136,6 +139,7 @@ class LaneRules {
     const std::uint32_t length = header.length;
     bool counted = false;
     for (const auto& stop : route) {
+      core_.blur(route);
       if (stop.is(LaneTerms::kUncapped)) continue;
       LaneNotes& notes = core_.notes(stop);
       const bool pays = passes(verdict) && !stop.refuses;
@@ -155,12 +159,11 @@ class LaneRules {
       if (stop.is_full) core_.sample(now, stop, length, demand, pays);
       notes.other_demand += static_cast<std::int64_t>(demand);
       notes.other_demand -= pays ? length : 0;
-      report(now, stop, header);
+      core_.report(now, stop, length, header.is_tcp());
     }
   }
 
-  void report(Instant now, const auto& stop, const PacketHeader& header) {
-    const std::uint32_t length = header.length;
+  void report(Instant now, const auto& stop, std::uint32_t length, bool is_tcp) {
     constexpr auto kFullPacket = static_cast<std::uint64_t>(tuning::kFullPacket);
     LaneNotes& notes = core_.notes(stop);
     // On one grid for all cores and caps, so that the control thread sees one even flow.
@@ -175,7 +178,7 @@ class LaneRules {
       if ((stop.refuses || stop.is(LaneTerms::kFull)) &&
           roll() * kFullPacket >= std::uint64_t{kCertain} * length)
         return;
-      if (!core_.try_report({now, bytes, stop.cap, length, 0, 0, header.is_tcp()})) return;
+      if (!core_.try_report({now, bytes, stop.cap, length, 0, 0, is_tcp})) return;
       notes.reported_slot = slot;
     }
     notes.reported_spent = spent;
@@ -218,7 +221,7 @@ class LaneRules {
   void look_up(const PacketHeader& header, auto& stop) {
     stop.key =
         core_.member_key(direction_of(stop.cap) == Direction::kEgress ? header.source : header.destination);
-    stop.chance = core_.chances().find(stop.cap, stop.key);
+    stop.chance = core_.chance(stop);
     stop.is_newcomer = stop.chance == AddressChances::kUnknown;
     if (stop.is_newcomer) stop.chance = stop.terms->newcomers_chance.get();
     stop.passing = passing_of(stop.chance);
@@ -263,6 +266,8 @@ class LaneRules {
     } else if (stop.is(LaneTerms::kFull)) {
       const Duration eighth{depth.count() >> 3U};
       const Duration below{stop.has_queue() ? depth.count() >> 1U : 0};  // The ranks lie above TCP's.
+      // So long a backlog may be that of an earlier lane.
+      if (notes.drained_at > now + depth) notes.drained_at = now + core_.bucket(stop).backlog(now);
       const Duration backlog = notes.drained_at - now;
       limit = below + room_for(precedence.priority, depth - below);
       if (precedence.priority == Priority::kExcess && precedence.markable) limit += eighth;

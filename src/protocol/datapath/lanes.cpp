@@ -9,17 +9,6 @@ namespace {
 // Below this load, a settled estimate shows that a slice has room.
 constexpr double kLaneLoad = 1 - tuning::kFairnessChange;
 
-// A lane that has been taken back stays closed until a plan can have changed its slice. One that is too deep
-// stays open for as long.
-constexpr Duration kLaneRest = tuning::kLongestPlanGap;
-
-// Excess packets may fill half of a full cap's lane, which then takes a batch that is read late. Each second
-// loses the whole depth.
-constexpr Duration kDeepestFullLane = 2 * tuning::kSliceBurst;
-
-// Over this time, a hole as long as the shallowest lane is just harmless.
-constexpr Duration kDepthCheck = from_seconds(to_seconds(tuning::kSliceBurst) / tuning::kHarmlessHole);
-
 constexpr Duration kRecallPoll = 100us;
 constexpr Duration kRetryGap = 4ms;
 constexpr std::size_t kMostOpenedAtOnce = 1024;
@@ -69,18 +58,19 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
                   from_seconds(std::min(1.0, 2 * bytes / rate)) + tuning::kSliceBurst / 2);
 }
 
-[[nodiscard]] Duration deepest_shallow(bool is_small) { return is_small ? kDeepestBucket : kDeepestFullLane; }
-
-[[nodiscard]] bool fits_shallow(Instant now, const Gate& gate, bool is_small) {
-  return std::max(busy_depth(gate), packet_depth(now, gate, is_small)) <= deepest_shallow(is_small);
+[[nodiscard]] bool is_dense(Instant now, const Gate& gate) {
+  return packets_per_second(gate) > tuning::kDensePackets &&
+         std::max(busy_depth(gate), packet_depth(now, gate, /*is_small=*/false)) <= tuning::kDeepestFullLane;
 }
 
-[[nodiscard]] bool is_dense(Instant now, const Gate& gate) {
-  return packets_per_second(gate) > tuning::kDensePackets && fits_shallow(now, gate, /*is_small=*/false);
+// Only check_depth() can tell whether it would then idle too much.
+[[nodiscard]] bool fits_small_lane(Instant now, const Gate& gate, double lump) {
+  return packet_depth(now, gate, /*is_small=*/true) <= kDeepestBucket &&
+         tuning::kFewestLumps * lump <= rate_of(gate) * to_seconds(kDeepestBucket);
 }
 
 [[nodiscard]] Duration shallow_depth(Instant now, const Gate& gate) {
-  return std::max(std::min(busy_depth(gate), deepest_shallow(gate.lane.is_small)),
+  return std::max(std::min(busy_depth(gate), gate.lane.is_small ? kDeepestBucket : tuning::kDeepestFullLane),
                   packet_depth(now, gate, gate.lane.is_small));
 }
 
@@ -92,7 +82,7 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
 
 // Whether an ordinary bucket would hold too few packets.
 [[nodiscard]] bool is_thin(const Gate& gate) {
-  return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kDrawBytes;
+  return rate_of(gate) * to_seconds(kDeepestBucket) < tuning::kSmallestLaneBytes;
 }
 
 // The estimate of the demand is too rough to say that it fits a bucket, which is a little slower than its
@@ -276,17 +266,24 @@ void Lanes::note_behind(Instant at) {
   if (at >= behind_since_ + kWindow) overrun_at_ = at;
 }
 
+// All caps together may send the control thread what it carries easily. On a router each packet also goes
+// through a TAP, so there they may send only as many as one dense flow has.
 void Lanes::count_held(Instant now, double packets) {
-  if (options_.kernel == nullptr) return;
-  strained_until_ = std::min(std::max(strained_until_, now) + from_seconds(packets / tuning::kDensePackets),
-                             now + tuning::kOverloadMemory);
+  const double most = options_.kernel == nullptr ? tuning::kCheapPackets : tuning::kDensePackets;
+  strained_until_ =
+      std::min(std::max(strained_until_, now) + from_seconds(packets / most), now + tuning::kOverloadMemory);
+}
+
+bool Lanes::holds_too_many(Instant now, bool is_relieved) const {
+  return is_pressed() || strained_until_ > now + (is_relieved ? 0s : tuning::kLaneRest);
 }
 
 // Whether held packets cost so much that the gate's are worth a lane, which loses its depth from each second.
-// On a router each goes through a TAP, so all caps together count as one dense flow does.
+// A server that is behind loses packets unseen, so that its full caps need not look full.
 bool Lanes::is_strained(Instant now, const Gate& gate) const {
   const bool is_open = gate.allowance.is_lent() && gate.lane.is_small;
-  return (is_pressed() || strained_until_ > now + (is_open ? 0s : kLaneRest)) && gate.fairness.full &&
+  const bool is_costly = options_.kernel == nullptr ? is_pressed() : holds_too_many(now, is_open);
+  return (gate.fairness.full ? is_costly : is_pressed() && !has_slow_room(gate)) &&
          packets_per_second(gate) > tuning::kDenseArrivals * (is_open ? tuning::kStillDense : 1) &&
          !gate.joint.is_in_use(now);
 }
@@ -303,22 +300,26 @@ bool Lanes::needs_no_queue(Instant now, const Gate& gate) const {
                               : packets_per_second(gate) > tuning::kDensePackets * tuning::kStillDense;
   }
   // Until then, packets may be waiting long for tokens.
-  const bool calm =
-      now >= gate.lane.unsettled_at + kLaneRest && now >= gate.lane.too_shallow_at + tuning::kStallMemory;
+  const bool calm = now >= gate.lane.unsettled_at + tuning::kLaneRest &&
+                    now >= gate.lane.too_shallow_at + tuning::kStallMemory;
   return calm &&
-         (is_dense(now, gate) || (is_strained(now, gate) && fits_shallow(now, gate, /*is_small=*/true)));
+         (is_dense(now, gate) || (is_strained(now, gate) && fits_small_lane(now, gate, lump_to_fit(gate))));
 }
 
-// Only where the owner's advice is fresh, and no other full cap thins the same packets. Minimums and a
-// slice that could take what is left need every packet.
+// A screen goes by the owner's advice, so the cap falls a little short whenever that lags.
 bool Lanes::wants_screen(Instant now, const Gate& gate) const {
-  const Chance chance = to_chance(gate.fairness.chance);
+  if (!gate.fairness.full || gate.allowance.is_lent() || !holds_too_many(now, gate.lane.screens))
+    return false;
+  // Reports must look to the estimator as the packets would, and what is left must still overfill the slice.
   const double least_packets = (gate.lane.screens ? tuning::kStillDense : 1) / to_seconds(tuning::kTrainSpan);
-  return gate.fairness.full && !gate.allowance.is_lent() && packets_per_second(gate) > least_packets &&
-         gate.demand.rate() > 2 * rate_of(gate) * (1U << halvings_for(chance)) && halvings_for(chance) > 0 &&
-         allows_tokens(gates_.state()) && gate.fairness_version != kStaleFairness &&
-         now > gate.met_full_at + tuning::kFullMemory && !gates_.limits(group_of(gate.cap)).shadow &&
-         gate.addresses != nullptr && !gate.addresses->has_minimums();
+  const unsigned halvings = halvings_for(to_chance(gate.fairness.chance));
+  const bool is_flooded = halvings > 0 && packets_per_second(gate) > least_packets &&
+                          gate.demand.rate() > 2 * rate_of(gate) * (1U << halvings);
+  const bool is_advised = allows_tokens(gates_.state()) && gate.fairness_version != kStaleFairness;
+  // Another full cap, a shadow cap and minimums need to see every packet.
+  return is_flooded && is_advised && now > gate.met_full_at + tuning::kFullMemory &&
+         !gates_.limits(group_of(gate.cap)).shadow && gate.addresses != nullptr &&
+         !gate.addresses->has_minimums();
 }
 
 bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
@@ -332,8 +333,9 @@ bool Lanes::wants_shallow(Instant now, const Gate& gate) const {
 // A slice above the even share must have paid its debt when its short lease ends.
 Duration Lanes::slow_depth(const Gate& gate) const {
   const bool is_large = gate.allowance.meter().share() > gates_.ladder().grace_share;
-  return std::min(from_seconds(tuning::kDrawBytes / std::max(tuning::kDrawBytes, rate_of(gate))),
-                  is_large ? kDeepestLargeLane : kDeepestSlowBucket);
+  return std::min(
+      from_seconds(tuning::kSmallestLaneBytes / std::max(tuning::kSmallestLaneBytes, rate_of(gate))),
+      is_large ? kDeepestLargeLane : kDeepestSlowBucket);
 }
 
 // An overflow costs a slow lane its savings, so it must have so much room that random arrivals hardly ever
@@ -371,7 +373,7 @@ void Lanes::check_depth(Instant now, Gate& gate) {
   LaneState& lane = gate.lane;
   const Bucket& bucket = buckets_[gate.cap];
   if (bucket.depth() < tuning::kStillDense * packet_depth(now, gate, lane.is_small)) return close(now, gate);
-  if (now < lane.checked_at + kDepthCheck) return;
+  if (now < lane.checked_at + tuning::kDepthCheck) return;
   const Instant since = std::exchange(lane.checked_at, now);
   const Duration idle = bucket.idle();
   const std::uint64_t dropped = count(gate.cap).dropped_bytes;
@@ -385,9 +387,9 @@ void Lanes::check_depth(Instant now, Gate& gate) {
   const bool queue_is_cheap =
       !lane.is_small && !is_flood(gate) && packets_per_second(gate) < tuning::kCheapPackets;
   if (lane.stalls < (queue_is_cheap ? 1 : tuning::kMostStalls) ||
-      (bucket.depth() == kDeepestBucket && !lane.is_small)) {
-    const bool calm = lane.stalls < 1 &&
-                      now >= std::max(lane.tried_at + kLaneRest, lane.too_shallow_at + tuning::kStallMemory);
+      (lane.is_small ? is_pressed() : bucket.depth() == kDeepestBucket)) {
+    const bool calm = lane.stalls < 1 && now >= std::max(lane.tried_at + tuning::kLaneRest,
+                                                         lane.too_shallow_at + tuning::kStallMemory);
     if (calm && shallow_depth(now, gate) < tuning::kStillDense * bucket.depth()) close(now, gate);
     return;
   }
@@ -442,7 +444,7 @@ void Lanes::open(Instant now, Gate& gate) {
   if (gate.lane.shallow || is_fast_tcp(gate)) least_room = -kDeepestBucket;
   if (must) least_room = -kWindow;
   // A lane that overflowed would again, unless its slice has grown since.
-  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + kLaneRest &&
+  const bool rests = !must && !gate.lane.shallow && now < gate.lane.closed_at + tuning::kLaneRest &&
                      gate.raised_at <= gate.lane.closed_at;
   const bool has_bucket = options_.kernel == nullptr || options_.kernel->knows(gate.cap);
   // A try reads the meter's whole log.
@@ -487,7 +489,8 @@ void Lanes::publish(Instant now, Gate& gate) {
   flags |= (drops ? LaneTerms::kDrops : 0) | ((drops || queues) && gate.fairness.full ? LaneTerms::kFull : 0);
   // Without a queue or tokens, only the owner can make room, but a default slice that is hardly used has it.
   const bool quiet = options_.never_holds && !gate.has_own_slice && gate.told.rate == 0 &&
-                     demand < kWatchedLoad * rate && rate * to_seconds(kDeepestBucket) > tuning::kDrawBytes;
+                     demand < kWatchedLoad * rate &&
+                     rate * to_seconds(kDeepestBucket) > tuning::kSmallestLaneBytes;
   flags |= watched && !quiet ? LaneTerms::kWatched : 0;
 
   const Duration depth = buckets_[gate.cap].depth();

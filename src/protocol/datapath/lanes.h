@@ -69,7 +69,7 @@ class Lanes {
   void note_behind(Instant at);  // One was behind then, which counts only if it lasts.
   [[nodiscard]] bool is_pressed() const { return polled_at_ < pressed_at_ + tuning::kOverloadMemory; }
 
-  // So many packets have come to the control thread, or would have but for a small lane.
+  // So many packets have come to the control thread, or would have but for a small lane or a screen.
   void count_held(Instant now, double packets);
 
   // ---- For the GateTable
@@ -106,6 +106,7 @@ class Lanes {
   [[nodiscard]] bool is_fast_tcp(const Gate& gate) const;
   [[nodiscard]] Instant queued_until(CapId cap) const;
   [[nodiscard]] Duration follow_queue(Instant now, Gate& gate, double bytes) const;
+  [[nodiscard]] bool holds_too_many(Instant now, bool is_relieved) const;
   [[nodiscard]] bool is_strained(Instant now, const Gate& gate) const;
   [[nodiscard]] bool needs_no_queue(Instant now, const Gate& gate) const;
   [[nodiscard]] bool wants_screen(Instant now, const Gate& gate) const;

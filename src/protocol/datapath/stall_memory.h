@@ -22,20 +22,18 @@ class StallMemory {
   // For how long a packet that is read now may have lain in the socket: first through the stall, and then
   // behind those that did.
   [[nodiscard]] Duration time_unread(Instant now) const {
-    return std::max(now < stall_ended_ + kBacklogTime ? stall_ : 0s,
+    return std::max(now < stall_ended_ + tuning::kBacklogTime ? stall_ : 0s,
                     now < backlog_until_ ? std::min(now - backlog_since_, kLongestUnread) : 0s);
   }
 
   // Until then, packets that came apart may be read together.
   [[nodiscard]] Instant backlog_until() const {
-    return std::max(backlog_until_, stall_ended_ + kBacklogTime);
+    return std::max(backlog_until_, stall_ended_ + tuning::kBacklogTime);
   }
 
  private:
   // Time in the socket comes off a packet's hold, but leaves it half.
   static constexpr Duration kLongestUnread = tuning::kPromisedHold / 2;
-  // A packet that is read this soon after a stall lay unread through it.
-  static constexpr Duration kBacklogTime = tuning::kSliceBurst;
 
   Duration stall_{};  // The last one.
   Instant stall_ended_ = kLongAgo;

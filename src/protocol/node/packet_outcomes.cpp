@@ -10,6 +10,12 @@ namespace {
   return std::min(charge.source, charge.destination) != kNoGroup;
 }
 
+// Most packets have one end in a group, and which one cannot be guessed.
+[[nodiscard]] CapId first_cap(const Charge& charge) {
+  const auto is_egress = static_cast<GroupId>(charge.source != kNoGroup);
+  return cap_id(charge.source | (charge.destination & (is_egress - 1)), static_cast<Direction>(is_egress));
+}
+
 // Without their network, which a data plane need not name again.
 [[nodiscard]] std::size_t pair_of(const PacketHeader& packet) {
   const auto fold = [](const Address& address) { return address.high * 0x9e37'79b9'7f4a'7c15 + address.low; };
@@ -28,6 +34,7 @@ void PacketOutcomes::pass(std::span<const PacketHeader> packets, std::span<const
       land();
     }
     batch_[size] = charges[i];
+    __builtin_prefetch(&forwarded_[first_cap(charges[i])], 1);
     pairs_[size] = pair_of(packets[i]);
     size += passes(decisions[i].verdict) ? 1 : 0;
   }
@@ -79,13 +86,16 @@ void PacketOutcomes::land() {
 }
 
 void PacketOutcomes::count_forwarded(std::span<const Charge> charges) {
+  const auto count = [this](CapId cap, std::uint32_t length) {
+    forwarded_[cap].add(length);
+    forwarded_marks_.mark(cap);
+  };
   std::uint64_t between = 0;
   for (const Charge& charge : charges) {
-    forwarded_[cap_id(charge.source, Direction::kEgress)].add(charge.length);
-    forwarded_[cap_id(charge.destination, Direction::kIngress)].add(charge.length);
-    forwarded_marks_.mark(cap_id(charge.source, Direction::kEgress));
-    forwarded_marks_.mark(cap_id(charge.destination, Direction::kIngress));
-    between += is_between_groups(charge) ? charge.length : 0;
+    count(first_cap(charge), charge.length);
+    if (!is_between_groups(charge)) continue;
+    count(cap_id(charge.destination, Direction::kIngress), charge.length);
+    between += charge.length;
   }
   forwarded_between_.add(between);
 }

@@ -174,7 +174,8 @@ void Worker::police_run(Instant now, std::span<const PacketHeader> packets, std:
   std::uint64_t left = policer_.may_draw() ? spend_credit<kEnds>(charges) : all;
   used_credit_ |= left != all;
   for (std::uint64_t rest = left; rest != 0; rest &= rest - 1) {
-    for (const CapId cap : caps_of<kEnds>(charges[std::countr_zero(rest)])) policer_.prefetch(cap);
+    const std::size_t i = std::countr_zero(rest);
+    for (const CapId cap : caps_of<kEnds>(charges[i])) policer_.prefetch(cap, packets[first + i]);
   }
   for (; left != 0; left &= left - 1) {
     const std::size_t i = first + std::countr_zero(left);

@@ -8,9 +8,6 @@
 namespace tidegate {
 namespace {
 
-// No packet overflows a margin that allows both for an error of the mean and for a real swing.
-constexpr double kMostSwings = 2 * tuning::kErrors;
-
 // A share evens out its traffic over this many seconds.
 constexpr double kSpan = to_seconds(tuning::kLongestDebt);
 
@@ -52,8 +49,8 @@ void pay_in_advance(const Situation& situation, std::span<ThinFlow> flows, doubl
     waiting.push_back(&flow);
     waiting_swings += swing(flow);
   }
-  const double width =
-      std::clamp(margins / std::max(1.0, held_swings + waiting_swings), tuning::kFewestSwings, kMostSwings);
+  const double width = std::clamp(margins / std::max(1.0, held_swings + waiting_swings),
+                                  tuning::kFewestSwings, tuning::kMostSwings);
   const auto wanted = [&](const ThinFlow& flow) { return flow.claim->demand.rate + width * swing(flow); };
 
   // A slice that is taken away loses its savings. So the estimates' noise may resize one, but never ends it.

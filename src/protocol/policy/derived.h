@@ -23,8 +23,6 @@ inline constexpr Duration kLongestHugeHold = kPromisedHugeHold - 2 * kUsualStall
 
 inline constexpr double kFloor = 0.9;
 
-// A full cap stops being full below the load at which it is owed all that it is offered.
-inline constexpr double kNoLongerFull = kFloor;
 // The part of a share that may be lost without missing the floor. A thin share leaves no larger hole, beyond
 // one packet. A larger slice or pool of a full cap is watched, in case it lies idle.
 inline constexpr double kFloorMargin = 1 - kFloor - kAllTolerance;
@@ -40,9 +38,7 @@ inline constexpr Duration kLongestDebt = kDeepestSlowBucket;
 inline constexpr Duration kOverdue = kUsualStall;
 // A packet that would wait longer at a slice might as well wait for a token.
 inline constexpr Duration kLongestSliceQueue = kCheapRoundTrip;
-// What a flow between two full caps passes is judged over the time in which a plan can act on it.
-inline constexpr Duration kUseCheck = kLongestPlanGap;
-// Its slice is so many times what the other cap lets through, which then just fills it.
+// The slice of a flow between two full caps is so many times what the other lets through, and so just full.
 inline constexpr double kLimitRoom = 1 / kFullLoad;
 // Workers report demand so far apart that each report is an arrival of its own, even if it is a little early.
 inline constexpr Duration kLaneReport = kTrainSpan * 7 / 6;

@@ -12,9 +12,6 @@
 namespace tidegate {
 namespace {
 
-// The part of a steady flow's demand that is there even at the bottom of a swing.
-constexpr double kTakenPart = 1 / tuning::kSteadySwing;
-
 // What far servers are to pass has been cut to size already, so it counts as a few addresses.
 constexpr std::array kFarAddresses{AddressBand{.part = 1, .addresses = 4}};
 
@@ -137,8 +134,8 @@ class Division {
   // What another cap keeps a flow from using goes to those that want more, as far as they do.
   void follow_limits() {
     double blocked = 0;
-    double wanted =
-        std::max(0.0, kTakenPart * situation_.pooled.rate - plan_.fairness.passing(situation_.pooled));
+    double wanted = std::max(
+        0.0, tuning::kTakenPart * situation_.pooled.rate - plan_.fairness.passing(situation_.pooled));
     for (const Claim& claim : situation_.claims) {
       if (claim.reach != Reach::kNear || !claim.demand_is_reported(cap_)) continue;
       const double gap = lack(claim);
@@ -153,7 +150,7 @@ class Division {
     const double part = even_part(claim);
     const double most = tuning::kLimitRoom * claim.demand.limit;
     if (most > 0 && most < part) return most - part;
-    return std::max(0.0, kTakenPart * usable(claim.demand) - part);
+    return std::max(0.0, tuning::kTakenPart * usable(claim.demand) - part);
   }
 
   [[nodiscard]] double fair_part(const Claim& claim) const {

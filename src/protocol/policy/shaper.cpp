@@ -5,9 +5,6 @@
 namespace tidegate {
 namespace {
 
-// The part of a share that pays back a burst gradually, before the meter would at once. No plan notices it.
-constexpr double kRepayment = tuning::kFinestChange;
-
 [[nodiscard]] Duration time_for(double bytes, double rate) {
   return bytes <= 0 ? 0s : bytes >= rate * 60 ? 60s : from_seconds(bytes / rate);
 }
@@ -20,7 +17,7 @@ constexpr double kRepayment = tuning::kFinestChange;
 }  // namespace
 
 void Shaper::follow(Instant now, const Meter& meter, Rate cap, bool repays) {
-  const double rate = bytes_per_second(meter.share(), cap) * (repays ? 1 - kRepayment : 1);
+  const double rate = bytes_per_second(meter.share(), cap) * (repays ? 1 - tuning::kRepayment : 1);
   drained_ = drained(now);
   drained_at_ = now;
   // As in the meter, what is cut takes its part of the debt along.
@@ -111,7 +108,7 @@ Instant Shaper::turn(Instant now, const Meter& meter, Place place, std::uint32_t
 void Shaper::send(Instant now, std::uint32_t bytes, Duration late) {
   queued_ -= bytes;
   pace_.spend(bytes);
-  sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + kRepayment));
+  sent_until_ = std::max(sent_until_, now) + time_for(bytes, rate_ * (1 + tuning::kRepayment));
   lead_ = std::max(lead(now), std::min(limits_.burst, rate_ * to_seconds(sent_until_ - now)));
   lead_at_ = now;
   if (limits_.spread > 0)
@@ -130,7 +127,7 @@ double Shaper::drained(Instant now) const {
 }
 
 double Shaper::lead(Instant now) const {
-  return std::max(0.0, lead_ - kRepayment * rate_ * to_seconds(now - lead_at_));
+  return std::max(0.0, lead_ - tuning::kRepayment * rate_ * to_seconds(now - lead_at_));
 }
 
 double Shaper::burst(Instant now, std::uint32_t bytes) const {

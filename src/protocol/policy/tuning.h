@@ -41,6 +41,8 @@ inline constexpr double kFullPacket = 1500;
 inline constexpr double kErrors = 2.5;
 // A smaller relative change of a rate or a slice is not worth a message.
 inline constexpr double kFinestChange = 0.02;
+// An estimate that may be wrong by more than this part is too rough to say how large its lumps are.
+inline constexpr double kRoughEstimate = 0.15;
 // A server reports nothing while it uses less than this part of its default slice.
 inline constexpr double kDefaultSliceUse = 0.7;
 // Servers are told when a packet's chance to pass has changed by this part.
@@ -75,22 +77,29 @@ inline constexpr Duration kLoadProof = 30ms;
 inline constexpr int kMoveRoundTrips = 4;
 // A cap that was full this recently may only have had a stall.
 inline constexpr Duration kFullMemory = 400ms;
+// A full cap stops being full below this load.
+inline constexpr double kNoLongerFull = 0.9;
 // A surge is demand on one server that grows by this factor, to this part of a cap that is full already. It
-// takes no share that is in use before `kLoadProof`. Once as large a part has moved on within
-// `kStayRoundTrips`, young flows use the pool.
+// takes no share that is in use before `kLoadProof`.
 inline constexpr double kSurgeRise = 4;
 inline constexpr double kSurgeLoad = 0.5;
 // A server whose slice is overloaded keeps a rise beyond `kSteadySwing` to itself for this long.
 inline constexpr Duration kPulseHold = 40ms;
 // A rise that ends within this time was a pulse. Its server goes back to the estimate from before it.
 inline constexpr Duration kLongestPulse = 150ms;
+// If it was a surge, that server takes no share in use for this long.
+inline constexpr Duration kPulseMemory = 1200ms;
 // In a pool under this part of its cap, flows with slices leave a buffer for light addresses.
 inline constexpr double kModestPool = 0.25;
 
 // ---- Flows between two full caps
 
-// What such a flow passes at a slice is judged over this many arrivals, if they take longer than `kUseCheck`.
+// What such a flow passes is judged over this time.
+inline constexpr Duration kUseCheck = 100ms;
+// At a slice it is judged over this many arrivals, if they take longer.
 inline constexpr double kLimitArrivals = 30;
+// What it leaves goes to other flows, up to this part of their demand.
+inline constexpr double kTakenPart = 0.8;
 // While a pool lies idle, such a flow's asks count for less there, down to this part.
 inline constexpr double kLeastWeight = 0.05;
 
@@ -112,8 +121,9 @@ inline constexpr double kStillDense = 0.6;
 inline constexpr double kMostHeadroom = 1;
 // The margins of thin flows' slices take this part of a cap's room. The rest is for what overflows them.
 inline constexpr double kAdvancePart = 2.0 / 3;
-// The narrowest such margin, in swings. One packet in twenty overflows it.
+// The limits of such a margin, in swings. One packet in twenty overflows the narrowest, and none the widest.
 inline constexpr double kFewestSwings = 0.5;
+inline constexpr double kMostSwings = 5;
 // Dense flows and default slices leave this many times all thin demand.
 inline constexpr double kPoolReserve = 1.3;
 // The least part of a full cap for all servers that are too far for tokens, and for unsteady demand.
@@ -124,8 +134,12 @@ inline constexpr double kLeastPool = 0.0005;
 inline constexpr double kAllTolerance = 0.005;
 // The part of a full cap that may lie idle while shares in use change hands.
 inline constexpr double kChurn = 0.015;
+// For this long after a cap turns full, any share may move. The floor is owed from 1 s.
+inline constexpr Duration kSettledAfter = 650ms;
 // A flow that ends within this many round trips loses more to a slice's move than to tokens.
 inline constexpr int kStayRoundTrips = 40;
+// Once this part of a cap's demand has moved on so soon, young flows use the pool.
+inline constexpr double kHoppingPart = 0.5;
 // The default slices return once the load has been below this for this long.
 inline constexpr double kQuietLoad = 0.15;
 inline constexpr Duration kQuietTime = 10s;
@@ -153,6 +167,8 @@ inline constexpr double kLumpy = 0.003;
 inline constexpr double kLongestBurstBytes = 300'000;
 // The part of a second that may be lost by spreading large lumps too little.
 inline constexpr double kSpreadLoss = 0.03;
+// The part of a share that pays back a burst gradually, before the meter would at once.
+inline constexpr double kRepayment = 0.02;
 // A hole of `kHarmlessHole` seconds does no harm. A pool queues through one that is `kBridgedHole` times as
 // long.
 inline constexpr double kHarmlessHole = 0.04;
@@ -178,6 +194,8 @@ inline constexpr double kFairLumps = 1.5;
 inline constexpr Duration kLightQueue = 15ms;
 // A packet that is found this long after the end of its hold is dropped.
 inline constexpr Duration kTimerSlack = 10ms;
+// A packet that is read this soon after a stall lay unread through it.
+inline constexpr Duration kBacklogTime = 2ms;
 // Packets may lie behind those that came during a stall for up to this long.
 inline constexpr Duration kLongestBacklogTime = 500ms;
 // Trains over this part of a second's cap count as huge, unless `kShortQueue` bridges their pauses. The
@@ -201,6 +219,10 @@ inline constexpr double kRefillLumps = 2;
 
 // ---- Lanes, in which workers serve themselves
 
+// The smallest bucket of a slice with room. Thinner slices need the Policer's queue.
+inline constexpr double kSmallestLaneBytes = 64'000;
+// A lane that has been taken back stays closed for this long, and one that is too deep stays open.
+inline constexpr Duration kLaneRest = 100ms;
 // From this many packets a second, a flow on a full cap needs no queue.
 inline constexpr double kDensePackets = 25'000;
 // The control thread easily carries fewer packets a second than this. TCP on a slice that could carry more
@@ -208,16 +230,18 @@ inline constexpr double kDensePackets = 25'000;
 inline constexpr double kCheapPackets = 100'000;
 // A flow with more packets a second keeps its lane whatever happens.
 inline constexpr double kFloodPackets = 2'000'000;
-// A full cap's lane must hold three jumbo packets.
+// The most depth of a dense flow's lane on a full cap, which loses that depth from each second.
+inline constexpr Duration kDeepestFullLane = 4ms;
+// Such a lane must hold three jumbo packets.
 inline constexpr double kFullLaneBytes = 27'000;
-// It is too shallow if it both drops and lies idle this many times a second.
+// It is too shallow if it lies idle for `kHarmlessHole` of a `kDepthCheck`, `kMostStalls` times a second.
+inline constexpr Duration kDepthCheck = 50ms;
 inline constexpr double kMostStalls = 1.5;
 // For this long after a lane was too shallow, its cap has none, or a deeper one.
 inline constexpr Duration kStallMemory = 5s;
 // A draw of credit is at most the bucket divided by this, and by the number of workers if they report demand.
 inline constexpr double kCreditParts = 8;
-// The most credit that a worker usually draws at once. The bucket of a slice with room holds at least so
-// much.
+// The most credit that a worker usually draws at once.
 inline constexpr double kDrawBytes = 65'536;
 
 // ---- Tokens

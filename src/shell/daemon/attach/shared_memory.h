@@ -99,7 +99,8 @@ struct alignas(64) Handover {
     bool is_offloaded : 1;    // It may arrive as several segments.
     bool markable : 1;
     bool wraps_tcp : 1;  // A tunnel has put a TCP segment inside it.
-    std::uint8_t age;    // How often the daemon has found it sent, but missing from the TAPs.
+    std::uint8_t halvings : 5;
+    std::uint8_t age;  // How often the daemon has found it sent, but missing from the TAPs.
   };
 
   std::atomic<std::uint32_t> state;

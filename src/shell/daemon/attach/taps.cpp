@@ -162,6 +162,7 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::size_t size) {
   }
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
+  header.halvings = packet.halvings;
   const Origin& origin = packet.origin;
   const bool is_egress = origin.toll.direction == Direction::kEgress;
   (is_egress ? header.source : header.destination) = is_egress ? origin.source : origin.destination;

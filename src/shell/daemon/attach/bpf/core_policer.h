@@ -55,10 +55,24 @@ struct Sample {
   std::uint16_t has_passed;
 };
 
+// The part of a LaneStop that has no pointer.
+struct StopWords {
+  unsigned long words[(sizeof(LaneStop) - sizeof(void*)) / sizeof(long)];
+};
+
 // These branch a lot, or retry in loops. They are exported, as older verifiers give up if they must check
 // those at each use.
 extern "C" {
 int sample_apart(unsigned cap, unsigned key, unsigned long sample, unsigned length, unsigned long demand);
+
+int report_apart(unsigned cap, unsigned length, int refuses, int is_tcp);
+
+[[gnu::noinline]] int blur_stop(StopWords* stop) {
+  asm volatile("" : "+r"(stop) : : "memory");
+  return stop == nullptr ? 0 : 1;
+}
+
+[[gnu::noinline]] unsigned find_chance(unsigned cap, unsigned key) { return shared().chances.find(cap, key); }
 
 // Draws that length, or the credit that a core may keep if that is more, if the cap's bucket has room.
 [[gnu::noinline]] unsigned long draw_credit(unsigned cap, unsigned length, long limit_ns) {
@@ -117,6 +131,9 @@ class CorePolicer {
   CorePolicer(CoreMemory& core, Instant now, bool may_draw, bool would_be_cut)
       : core_(core), now_(now), may_draw_(may_draw), would_be_cut_(would_be_cut) {}
 
+  // For calls that draw nothing.
+  explicit CorePolicer(CoreMemory& core) : CorePolicer(core, core.last_packet.get(), false, false) {}
+
   // `cap` is of the member's slot.
   [[nodiscard]] Verdict police(const Frame& frame, CapId cap) {
     return along_chain(cap, [&](auto route) { return police_along(frame, route); });
@@ -127,6 +144,15 @@ class CorePolicer {
     return along_chain(cap, [&](auto route) {
       return LaneRules(*this).screen(now_, frame.header, route) ? Verdict::kDrop : Verdict::kHold;
     });
+  }
+
+  // A packet that the daemon had no room for is demand too, or an overloaded router's caps would not look
+  // full.
+  void report_lost(const Frame& frame, CapId cap) {
+    const Stop stop = stop_at(cap);
+    if (stop.page == nullptr || stop.is(LaneTerms::kUncapped)) return;
+    notes(stop).other_demand += frame.header.length;
+    report_apart(cap, frame.header.length, /*refuses=*/1, frame.header.is_tcp());
   }
 
   [[nodiscard]] Stop stop_at(CapId cap) {
@@ -145,7 +171,7 @@ class CorePolicer {
 
   [[nodiscard]] static Bucket& bucket(const Stop& stop) { return *stop.bucket; }
   [[nodiscard]] static MemberKey member_key(const Address& address) { return key_of(address.in({})); }
-  [[nodiscard]] static const AddressChances& chances() { return shared().chances; }
+  [[nodiscard]] static Chance chance(const Stop& stop) { return find_chance(stop.cap, stop.key); }
   [[nodiscard]] LaneNotes& notes(const Stop& stop) { return account(stop).notes; }
   [[nodiscard]] bool may_draw() const { return may_draw_; }
   [[nodiscard]] bool drops_overflow(const Stop& stop, bool is_tcp) const {
@@ -192,6 +218,17 @@ class CorePolicer {
     sample_apart(stop.cap, stop.key,
                  std::bit_cast<unsigned long>(Sample{stop.chance, stop.is_newcomer, has_passed}), length,
                  demand);
+  }
+
+  static void report(Instant /*now*/, const Stop& stop, std::uint32_t length, bool is_tcp) {
+    report_apart(stop.cap, length, stop.refuses, is_tcp);
+  }
+
+  // Changes nothing, but the verifier forgets what it knows of the stops. Linux 6.1 would otherwise follow
+  // every pair of their states, for over a million steps.
+  static void blur(auto& route) {
+    if (route.size() == 1) return;
+    for (Stop& stop : route) blur_stop(reinterpret_cast<StopWords*>(&stop));
   }
 
   [[nodiscard]] bool try_report(const Arrival& arrival) {
@@ -261,13 +298,24 @@ extern "C" [[gnu::noinline]] int sample_apart(unsigned cap, unsigned key, unsign
   CoreMemory* const core = this_core();
   if (core == nullptr) return 0;
   const auto [chance, is_newcomer, has_passed] = std::bit_cast<Sample>(sample);
-  CorePolicer policer(*core, core->last_packet.get(), /*may_draw=*/false, /*would_be_cut=*/false);
+  CorePolicer policer(*core);
   CorePolicer::Stop stop = policer.stop_at(cap);
   if (stop.page == nullptr) return 0;
   stop.key = key;
   stop.chance = chance;
   stop.is_newcomer = is_newcomer != 0;
   LaneRules(policer).sample(core->last_packet.get(), stop, length, demand, has_passed != 0);
+  return 1;
+}
+
+extern "C" [[gnu::noinline]] int report_apart(unsigned cap, unsigned length, int refuses, int is_tcp) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr) return 0;
+  CorePolicer policer(*core);
+  CorePolicer::Stop stop = policer.stop_at(cap);
+  if (stop.page == nullptr) return 0;
+  stop.refuses = refuses != 0;
+  LaneRules(policer).report(core->last_packet.get(), stop, length, is_tcp != 0);
   return 1;
 }
 

@@ -144,6 +144,7 @@ extern "C" [[gnu::noinline]] unsigned connection_of(__sk_buff* packet, FrameWord
   held.link_bytes = link_bytes;
   held.is_offloaded = packet.gso_size != 0;
   held.markable = frame.header.markable;
+  held.halvings = frame.header.halvings;
   held.wraps_tcp = frame.wraps_tcp;
   if (!keep_tunnel_key(packet, held.origin)) {
     handover.state.store(Handover::kFree);

@@ -59,6 +59,20 @@ extern "C" {
                    held.may_draw);
 }
 
+// For a packet that is about to be handed over. Returns kDrop or kHold.
+[[gnu::noinline]] int screen_apart(FrameWords* words, unsigned cap) {
+  CoreMemory* const core = this_core();
+  if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
+  return static_cast<int>(CorePolicer(*core).screen(reinterpret_cast<Frame&>(*words), cap));
+}
+
+[[gnu::noinline]] int report_lost(FrameWords* words, unsigned cap) {
+  CoreMemory* const core = this_core();
+  if (core != nullptr && words != nullptr)
+    CorePolicer(*core).report_lost(reinterpret_cast<Frame&>(*words), cap);
+  return 0;
+}
+
 [[gnu::noinline]] int police_in_lanes(FrameWords* words, unsigned cap, int may_draw) {
   CoreMemory* const core = this_core();
   if (core == nullptr || words == nullptr) return static_cast<int>(Verdict::kDrop);
@@ -155,6 +169,7 @@ int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome
     if (action != kDrop) return action;
     core.overflowed_packets.add(1);
     count_unsent(core, outcome.cap, frame.header.length);
+    if (outcome.cap != 0) report_lost(words_of(frame), outcome.cap);
     return kDrop;
   }
   mark_congestion(packet, frame);
@@ -213,6 +228,8 @@ namespace {
       std::bit_cast<Outcome>(decide_by_credit(words_of(frame), static_cast<unsigned>(direction), known_slot));
   if (outcome.needs_lanes)
     outcome.verdict = static_cast<Verdict>(police_in_lanes(words_of(frame), outcome.cap, outcome.may_draw));
+  if (outcome.verdict == Verdict::kHold && outcome.cap != 0)
+    outcome.verdict = static_cast<Verdict>(screen_apart(words_of(frame), outcome.cap));
   core.steps.store(steps + 2);
   if (known_slot == kNoGroup) sample_talk(core, frame, outcome);
   return outcome;
