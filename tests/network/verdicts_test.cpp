@@ -263,7 +263,7 @@ TEST_F(Verdicts, MostOfAFloodAtAFullCapWithoutALaneNeverReachesTheDaemon) {
   for (int i = 0; i < 800; ++i)
     handed_over += send({{program->port_out, kOutside, kWaitingMember}}).actions[0] == kHandedOver ? 1 : 0;
   terms.screens.set(false);
-  EXPECT_NEAR(handed_over, 800 / 16, 35);
+  EXPECT_NEAR(handed_over, 800 / 16.0, 35);
 }
 
 TEST_F(Verdicts, APacketThatTheDaemonHasNoRoomForIsStillDemand) {
