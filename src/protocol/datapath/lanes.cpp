@@ -123,6 +123,13 @@ constexpr double kWatchedLoad = tuning::kStillDense * tuning::kDefaultSliceUse;
          (is_exempt ? LaneTerms::kExempt : 0) | (cap == kBlocked && !limits.shadow ? LaneTerms::kBlocked : 0);
 }
 
+// After a takeover, an attached server's traffic waits for each step up the ladder, which takes a pass over
+// all gates, and then for each turn.
+std::size_t most_opened_ahead(const Lanes::Options& options, LeaseState state) {
+  if (options.kernel == nullptr) return kMostOpenedAtOnce;
+  return state == LeaseState::kLeased || state == LeaseState::kHeadless ? kMostOpenedAtOnce / 8 : 0;
+}
+
 }  // namespace
 
 Lanes::Lanes(GateTable& gates, Options options, OnLimits on_limits)
@@ -166,7 +173,8 @@ void Lanes::open_ahead(Instant now, CapId cap) {
 
 void Lanes::open_ahead(Instant now) {
   if (shed_.next < shed_.end) take_back_shed(now);
-  for (std::size_t i = 0; i < kMostOpenedAtOnce && !new_caps_.empty(); ++i, new_caps_.pop_front())
+  const std::size_t most = most_opened_ahead(options_, gates_.state());
+  for (std::size_t i = 0; i < most && !new_caps_.empty(); ++i, new_caps_.pop_front())
     open_ahead(now, new_caps_.front());
   if (now < retry_at_ || retries_.empty()) return;
   retry_at_ = now + kRetryGap;
@@ -180,7 +188,7 @@ void Lanes::open_ahead(Instant now) {
 }
 
 Instant Lanes::next_deadline() const {
-  if (!new_caps_.empty()) return polled_at_;
+  if (!new_caps_.empty() && most_opened_ahead(options_, gates_.state()) > 0) return polled_at_;
   return std::min(buckets_.has_recalls() ? polled_at_ + kRecallPoll : kNever,
                   retries_.empty() ? kNever : retry_at_);
 }
