@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "config/state/region_limits.h"
 #include "scenario/zones.h"
+#include "sim/monitors.h"
 
 namespace tidegate::sim {
 namespace {
@@ -73,6 +74,7 @@ ServerProcess& Fleet::add_server(NodeId seat) {
   }
   servers_.push_back(std::make_unique<ServerProcess>(world_, network_, new_identity(seat, seat),
                                                      std::move(seeds), server_stepped_));
+  if (world_.conditions.wall_clock) servers_.back()->companion = monitor_for(world_, *servers_.back());
   return *servers_.back();
 }
 
@@ -89,6 +91,7 @@ AllocatorProcess& Fleet::add_allocator(Identity identity, const std::optional<Re
   options.snapshot_chunk_bytes = plan_.snapshot_bytes.value_or(options.snapshot_chunk_bytes);
   allocators_.push_back(
       std::make_unique<AllocatorProcess>(world_, network_, std::move(identity), seeds_, std::move(options)));
+  if (world_.conditions.wall_clock) allocators_.back()->companion = monitor_for(world_, *allocators_.back());
   return *allocators_.back();
 }
 
@@ -215,6 +218,7 @@ void Fleet::pause(NodeId seat) {
 }
 
 void Fleet::save_disk(NodeId seat) const {
+  if (process(seat).companion) process(seat).companion->save_disk();
   if (seat.role == Role::kAllocator) {
     allocator(seat.index).saved_disk = allocator(seat.index).disk.contents;
   } else {
@@ -224,6 +228,7 @@ void Fleet::save_disk(NodeId seat) const {
 
 void Fleet::replace_disk(NodeId seat, bool with_saved_copy) const {
   process(seat).kill();
+  if (process(seat).companion) process(seat).companion->replace_disk(with_saved_copy);
   if (seat.role == Role::kAllocator) {
     AllocatorProcess& replica = allocator(seat.index);
     replica.disk.contents =

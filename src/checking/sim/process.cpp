@@ -76,6 +76,7 @@ void Process::start() {
   for (const ReplicaEntry& seed : seeds_) add_route(seed.id, seed.address);
   boot(now(), world_.random.next());
   booted_ = true;
+  if (companion) companion->boot(now(), world_.random.next());
   finish_step(now());
 }
 
@@ -92,6 +93,7 @@ void Process::kill() {
   armed_for_ = kNever;
   ++timer_;
   crash();
+  if (companion) companion->crash();
 }
 
 void Process::stop() {
@@ -189,6 +191,7 @@ void Process::read_message(NodeId from, const std::string& bytes) {
 
 void Process::handle_message(Instant now, NodeId from, const std::string& bytes) {
   with_parsed(bytes, [&](const wire::Envelope& message) {
+    if (message.has_telemetry() && companion) return companion->receive(now, from, message.telemetry());
     if (message.has_feed() && world_.now() < feed_lost_until) return;
     if (world_.now() >= log_slow_until || !message.consensus().has_append())
       return receive(now, from, message);
@@ -244,7 +247,8 @@ void Process::handle_timer(Instant now) {
 void Process::finish_step(Instant now) {
   if (state_ == State::kDown) return;  // A step within this one has ended an orderly stop.
   observe(now);
-  if (stopping_ && has_stopped(now)) {
+  if (companion) companion->observe(now);
+  if (stopping_ && has_stopped(now) && (!companion || companion->may_exit(now))) {
     world_.trace("{} has stopped", identity_.address);
     end_stop(now);
     kill();

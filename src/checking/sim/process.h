@@ -5,12 +5,14 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/region.h"
 #include "scenario/fault.h"
+#include "sim/companion.h"
 #include "sim/costs.h"
 #include "sim/network.h"
 #include "sim/processor.h"
@@ -63,6 +65,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   // When a timer that is set now for `deadline` fires.
   [[nodiscard]] virtual TrueTime firing_time(Instant deadline);
 
+  std::unique_ptr<Companion> companion;  // Null unless the nodes keep usage.
   Costs costs;
   TrueTime feed_lost_until = -kForever;
   TrueTime log_slow_from = -kForever;

@@ -207,7 +207,17 @@ Plan takeovers_plan(std::uint64_t seed) {
   return plan;
 }
 
+// In most, an interval of the bills ends during the traffic.
+Plan bills_plan(std::uint64_t seed) {
+  constexpr Duration kStartOfAnInterval = 1'800'000'000s;
+  Plan plan = seed % 2 == 0 ? ceilings_plan(seed) : storms_plan(seed);
+  Random random(seed, 9);
+  plan.conditions.wall_clock = kStartOfAnInterval - random_span(random, 1s, 60s);
+  return plan;
+}
+
 Plan plan_of(std::uint64_t seed, Family family) {
+  if (family == Family::kBills) return bills_plan(seed);
   if (family == Family::kTakeovers) return takeovers_plan(seed);
   if (family == Family::kDownloads) return downloads_plan(seed);
   if (family == Family::kZones) return zones_plan(seed);

@@ -27,6 +27,8 @@ enum class Family : std::uint8_t {
   kZones,
   // TCP that backs off fills the probe's cap of 1 to 100 Gbps, sometimes beside UDP. Nothing fails.
   kDownloads,
+  // The schedules of kCeilings, and for odd seeds of kStorms, on nodes that keep usage.
+  kBills,
   // The plans of kLoads, in whose first seconds standbys keep taking over.
   kTakeovers,
 };

@@ -10,8 +10,8 @@
 
 namespace tidegate::sim {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, schedules, faults, packets, steps, admin_calls, headless_spells,
-                                   scored_at_end, seconds, over_cap_seconds, floor_seconds,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, schedules, faults, packets, steps, admin_calls, bills, exact_bills,
+                                   headless_spells, scored_at_end, seconds, over_cap_seconds, floor_seconds,
                                    worst_strict_window)
 
 namespace {
@@ -159,14 +159,18 @@ std::string to_string(const Plan& plan) {
 
 std::string to_string(const Tally& tally) {
   return fmt::format(
-      "{} schedules: {:.0f} simulated seconds, {} faults, {} packets, {} admin calls, {} steps\n"
-      "the 90% promise was scored in {:.1f}% of the seconds that each cap was offered more, and after the "
-      "last repair in {} schedules\n"
-      "the headless floor was scored in {} spells\n"
-      "the worst strict second held {:.2f}% of the cap\n",
-      tally.schedules, tally.seconds, tally.faults, tally.packets, tally.admin_calls, tally.steps,
-      100 * tally.floor_seconds / std::max(tally.over_cap_seconds, 1.0), tally.scored_at_end,
-      tally.headless_spells, 100 * tally.worst_strict_window);
+             "{} schedules: {:.0f} simulated seconds, {} faults, {} packets, {} admin calls, {} steps\n"
+             "the 90% promise was scored in {:.1f}% of the seconds that each cap was offered more, and after "
+             "the "
+             "last repair in {} schedules\n"
+             "the headless floor was scored in {} spells\n"
+             "the worst strict second held {:.2f}% of the cap\n",
+             tally.schedules, tally.seconds, tally.faults, tally.packets, tally.admin_calls, tally.steps,
+             100 * tally.floor_seconds / std::max(tally.over_cap_seconds, 1.0), tally.scored_at_end,
+             tally.headless_spells, 100 * tally.worst_strict_window) +
+         (tally.bills == 0
+              ? ""
+              : fmt::format("{} of {} bills were exact to the byte\n", tally.exact_bills, tally.bills));
 }
 
 std::string encode(const Trial& trial) {

@@ -230,7 +230,11 @@ void ServerProcess::send_batch(Instant now, std::size_t index) {
   };
   Worker& worker = node_->worker(index);
   if (now >= worker.send_deadline(heed))
-    core.keep_in_batch([&](const PacketHeader& header) { return worker.may_leave_late(now, header, heed); });
+    core.keep_in_batch([&](const PacketHeader& header) {
+      const bool may_leave = worker.may_leave_late(now, header, heed);
+      if (!may_leave) worker.count_unsent(header);
+      return may_leave;
+    });
   if (processor() != nullptr) processor()->count_forwarded(core.batch_size());
   core.send_batch();
 }

@@ -41,6 +41,7 @@ class ServerProcess final : public Process {
 
   // Null while it is down.
   [[nodiscard]] const ServerNode* node() const { return node_ ? &*node_ : nullptr; }
+  [[nodiscard]] ServerNode* node() { return node_ ? &*node_ : nullptr; }
 
   RecordDisk disk;
   RecordDisk::Contents saved_disk;

@@ -7,6 +7,7 @@
 #include "audit/terms.h"
 #include "scenario/schedule.h"
 #include "sim/admin.h"
+#include "sim/bill_check.h"
 #include "sim/callers.h"
 #include "sim/event_player.h"
 #include "sim/excuses.h"
@@ -93,6 +94,11 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     collect_costs();
     settle();
     callers_.check();
+    if (plan_.conditions.wall_clock && plan_.heals) {
+      const BillTally tally = check_bills(world_, fleet_, plan_.scenario);
+      outcome_.bills = tally.bills;
+      outcome_.exact_bills = tally.exact;
+    }
     outcome_.report = audit::audit(plan_.scenario, world_.history, world_.packets, audit_options);
     outcome_.report.totals.marked = world_.marked_packets;
     for (Violation& violation : broken_promises(outcome_.report)) world_.report(std::move(violation));

@@ -30,6 +30,8 @@ struct Outcome {
   std::uint64_t steps = 0;
   std::uint64_t faults = 0;  // Repairs are not counted.
   std::uint64_t admin_calls = 0;
+  std::uint64_t bills = 0;  // See bill_check.h.
+  std::uint64_t exact_bills = 0;
   double highest_ledger_sum = 0;
 };
 

@@ -60,6 +60,8 @@ void Tally::operator+=(const Tally& other) {
   packets += other.packets;
   steps += other.steps;
   admin_calls += other.admin_calls;
+  bills += other.bills;
+  exact_bills += other.exact_bills;
   headless_spells += other.headless_spells;
   scored_at_end += other.scored_at_end;
   seconds += other.seconds;
@@ -76,6 +78,8 @@ Trial run_trial(const Plan& plan, const TraceOptions& trace) {
                         .packets = outcome.report.totals.sent,
                         .steps = outcome.steps,
                         .admin_calls = outcome.admin_calls,
+                        .bills = outcome.bills,
+                        .exact_bills = outcome.exact_bills,
                         .seconds = to_seconds(plan.scenario.duration),
                         .worst_strict_window = outcome.report.worst_strict_window.value},
               .violations = std::move(outcome.violations)};

@@ -15,6 +15,8 @@ struct Tally {
   std::uint64_t packets = 0;
   std::uint64_t steps = 0;
   std::uint64_t admin_calls = 0;
+  std::uint64_t bills = 0;
+  std::uint64_t exact_bills = 0;
   std::uint64_t headless_spells = 0;  // Of one server and one cap, whose floor was scored.
   std::uint64_t scored_at_end = 0;    // Schedules whose 90% promise was scored after the last repair.
   double seconds = 0;

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -96,6 +97,9 @@ struct Conditions {
   // Packets could reach the next hop up to this much closer together than they left.
   Duration sink_jitter{};
 
+  // The wall clocks at the start of traffic. With it, nodes keep usage, and the bills are checked.
+  std::optional<Duration> wall_clock;
+
   Workers workers;
   ShardMap shards;
   SliceCores slice_threads;
@@ -166,6 +170,7 @@ class World {
   std::uint64_t unread_packets = 0;                                   // That full sockets have dropped.
 
   SliceTraffic slice_traffic;
+  std::uint64_t region_id = 0;  // As the allocators' monitors last saw it.
 
   // Only its spell shows that a reminder which a peer passes on is a replica's.
   std::set<std::uint64_t> relayed_spells;

@@ -9,17 +9,14 @@
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
 #include "base/status.h"
-#include "config/events/change_events.h"
 #include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "monitor/foreign_usage_api.h"
-#include "monitor/group_watch.h"
+#include "monitor/hub_feed.h"
 #include "monitor/keeper.h"
-#include "monitor/look.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
-#include "monitor/observer.h"
 #include "monitor/rates_api.h"
 #include "monitor/rollout_watch.h"
 #include "monitor/status_page.h"
@@ -33,9 +30,7 @@ namespace {
 
 using telemetry::Second;
 
-constexpr Duration kLookInterval = 100ms;
 constexpr std::chrono::seconds kRatesTimeout{40};  // Adding up millions of lines takes seconds.
-constexpr Duration kLongestLag = 2s;               // Of a replica that dates a change by when it sees it.
 constexpr Duration kStuckAfter = 10s;
 constexpr Duration kBriefCopying = 5s;  // A new region's books take a moment, which is nothing to report.
 
@@ -295,17 +290,12 @@ class AllocatorMonitor final : public Monitor {
     look([this, subject, span, reply](Instant later) mutable {
       if (const absl::Status status = horizon(later).status(); !status.ok())
         return reply(http::error_response(status));
-      if (groups_.unnamed() > 0) {
-        return reply(http::error_response(absl::UnavailableError(
-            fmt::format("this replica has yet to enter {} groups in its books", groups_.unnamed()))));
-      }
-      if (subject.name) subject.present = groups_.serial_of(*subject.name);
-      subject.last_given = groups_.last_serial();
-      subject.first_given = groups_.first_serial();
+      if (const absl::Status status = feed_.identify(subject); !status.ok())
+        return reply(http::error_response(status));
       keeper_.core()->usage(later, subject, span,
                             reply_with<telemetry::UsagePage>(
                                 reply, std::bind_front(subject.name ? group_usage_json : usage_list_json,
-                                                       groups_.in_shadow())));
+                                                       feed_.groups().in_shadow())));
     });
     return absl::OkStatus();
   }
@@ -344,22 +334,15 @@ class AllocatorMonitor final : public Monitor {
     if (keeper_.core() != nullptr && std::exchange(has_old_disk_, false)) keeper_.core()->note_old_disk();
     if (now < next_look_) return std::min(deadline, next_look_);
     next_look_ = kNever;
-    look([this](Instant later) {
-      next_look_ = groups_.unnamed() > 0 ? later + kLookInterval / 10 : later + kLookInterval;
-    });
+    look([this](Instant later) { next_look_ = later + feed_.time_to_next_look(); });
     return deadline;
   }
 
   void look(std::function<void(Instant)> then) {
-    Instant at = local_now();
-    std::optional<Second> second;
-    if (telemetry::Hub* hub = keeper_.core(); hub != nullptr && hub->clock().is_set()) {
-      second = hub->clock().second_at(at);
-      at = hub->clock().start_of(*second);
-    }
+    const auto time = keeper_.core() != nullptr ? region_time(local_now(), *keeper_.core()) : std::nullopt;
     thread_.visit_node(
-        [this, at, second, known = groups_.version()](Instant now, AllocatorNode& node) {
-          if (second) node.note_region_time(at, *second * 1s);
+        [this, time, known = feed_.groups().version()](Instant now, AllocatorNode& node) {
+          if (time) node.note_region_time(time->at, time->since_epoch);
           return look_at(now, node, thread_.host().counters(), known);
         },
         [this, then = std::move(then)](Instant now, Look seen) {
@@ -370,34 +353,13 @@ class AllocatorMonitor final : public Monitor {
 
   void absorb(Look seen) {
     rollouts_.observe(seen.at, seen.fleet);
-    if (!seen.events || openings_ != keeper_.openings()) observer_.rest();
-    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) groups_ = {};
+    if (std::exchange(openings_, keeper_.openings()) != keeper_.openings()) feed_.note_new_hub();
     if (seen.region != seen_.region || seen.region_id != seen_.region_id)
       keeper_.set_region(seen.region, seen.region_id);
-    if (telemetry::Hub* hub = keeper_.core()) {
-      hub->set_pending_names(std::bind_front(&GroupWatch::untold_name, &groups_));
-      // A replica that has just started has heard from nobody yet.
-      if (seen.at - started_ > 3s) hub->set_silent(silent_nodes(seen.fleet));
-      const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-      if (seen.view && sees_changes_late(seen, unix_ms)) groups_.note_late_view();
-      if (seen.events && is_in_step(seen)) {
-        in_step_at_ = seen.at;
-        hub->note_in_step(seen.at, fresh_roster_steps(*seen.events, unix_ms));
-      }
-      hub->note_strandings(seen.at, seen.strandings);
-      hub->note_far_servers(seen.at, far_from_owner(seen.fleet));
-      groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub, seen.events);
-      if (seen.events) observer_.watch(seen, *hub);
-    }
+    feed_.absorb(seen, keeper_.core(), std::chrono::system_clock::now().time_since_epoch() / 1ms);
     publish_holdings(seen.at, seen.fleet);
     publish_foreign_usage();
     seen_ = std::move(seen);
-  }
-
-  [[nodiscard]] bool sees_changes_late(const Look& seen, std::int64_t unix_ms) const {
-    if (seen.at < (seen.leads ? seen_.at : in_step_at_) + kLongestLag) return false;
-    return !seen.events || unix_ms_of_change_after(*seen.events, groups_.version()).value_or(unix_ms) <
-                               unix_ms - kLongestLag / 1ms;
   }
 
   void submit(const wire::Command& command, const std::function<void()>& done) {
@@ -438,7 +400,7 @@ class AllocatorMonitor final : public Monitor {
     std::map<NodeId, Instant> failing;
     if (!keeper_.can_write(now)) failing[self] = now;
     for (const auto& [replica, holding] : holdings_) {
-      if (holding.runs && holding.silent && groups_.unnamed() == 0) failing[replica] = now;
+      if (holding.runs && holding.silent && feed_.groups().unnamed() == 0) failing[replica] = now;
     }
     reported_failing_.clear();
     for (auto& [replica, since] : failing) {
@@ -452,14 +414,11 @@ class AllocatorMonitor final : public Monitor {
   Keeper<telemetry::Hub> keeper_;
   bool has_old_disk_ = thread_.host().trusts_disk;  // Until the hub has been told.
   RolloutWatch rollouts_;
-  Observer observer_{std::bind_front(&AllocatorMonitor::submit, this)};
+  HubFeed feed_{local_now(), std::bind_front(&AllocatorMonitor::submit, this)};
   Look seen_{.at = kLongAgo};
-  Instant started_ = local_now();
   Instant next_look_ = kLongAgo;
-  Instant in_step_at_ = kLongAgo;
   std::atomic<Instant> turned_at_ = local_now();
 
-  GroupWatch groups_;  // For the file that the keeper opened last.
   std::uint64_t openings_ = 0;
 
   std::map<NodeId, Instant> copying_since_;

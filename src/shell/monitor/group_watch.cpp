@@ -12,6 +12,7 @@ namespace tidegate::monitor {
 namespace {
 
 using telemetry::MemberChange;
+using CeilingChange = wire::Answer::Holder::CeilingChange;
 
 constexpr Duration kSweepInterval = 1h;  // For the names of deleted groups.
 

@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "config/events/event_log.h"
 #include "config/state/machine.h"
-#include "monitor/answers.h"
 #include "telemetry/hub.h"
 
 namespace tidegate::monitor {
+
+using Serials = absl::flat_hash_set<telemetry::Serial>;
 
 // Follows the configuration from outside the node's thread, and tells a hub of new groups, deleted ones and
 // members that move.

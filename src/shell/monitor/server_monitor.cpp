@@ -3,12 +3,11 @@
 #include <optional>
 
 #include "absl/cleanup/cleanup.h"
-#include "monitor/collected_traffic.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
-#include "node/server_node.h"
+#include "monitor/sampler.h"
 #include "telemetry/recorder.h"
 #include "telemetry/startup_recorder.h"
 
@@ -31,20 +30,7 @@ constexpr Duration kStuckAfter = 10s;
 
 constexpr std::size_t kMostWaitingLines = 200'000;
 
-// After a stall, a server may take this long to read and judge the packets that waited.
-constexpr Duration kCatchUpTime = 50ms;
-
-struct Look {
-  Instant at;
-  Instant last_stalled = kLongAgo;
-  ServerStatus status;
-  NodeCounters counters;
-  std::optional<Region> region;  // At least if it changed.
-  consensus::RegionId region_id = consensus::kUnknownRegion;
-  std::uint64_t region_changes = 0;
-  std::optional<CollectedTraffic> collected;
-  std::size_t waiting_lines = 0;  // A measure of its memory, if it has to wait for the monitor's thread.
-};
+using Look = ServerLook;
 
 consensus::RegionId region_id_of(const ServerNode& node) {
   wire::Envelope message;
@@ -59,26 +45,6 @@ Instant last_by(Instant time, Instant first, Duration step) {
 
 Instant first_after(Instant time, Instant first, Duration step) {
   return first > time ? first : last_by(time, first, step) + step;
-}
-
-bool is_unvouched(const ServerStatus& status) {
-  return status.lease_state == LeaseState::kLeased && !status.vouched;
-}
-
-CollectedTraffic collected_of(Instant now, ServerNode& node) {
-  CollectedTraffic collected;
-  node.collect_usage(now, collected.usage);
-  node.collect_talks(collected.talks);
-  const auto look_up = [&](GroupId slot) {
-    const auto [entry, fresh] = collected.groups.try_emplace(slot);
-    if (fresh) entry->second = node.limits(slot);
-    if (entry->second.parent != kNoGroup) entry->second = node.limits(entry->second.parent);
-  };
-  for (const Talk& talk : collected.talks) look_up(group_of(talk.cap));
-  for (const Usage& usage : collected.usage) {
-    if (usage.limits.parent != kNoGroup) look_up(usage.limits.parent);
-  }
-  return collected;
 }
 
 class ServerMonitor final : public Monitor {
@@ -227,7 +193,7 @@ class ServerMonitor final : public Monitor {
 
     // Without a recorder the totals must still be counted for /metrics.
     telemetry::Recorder* recorder = keeper_.core();
-    Instant next_sample = startup_recorder_ ? startup_recorder_->next_sample() : last_sampled_.at + 1s;
+    Instant next_sample = startup_recorder_ ? startup_recorder_->next_sample() : sampler_.last_taken() + 1s;
     if (recorder != nullptr) next_sample = recorder->next_sample();
     const bool starting = recorder == nullptr || !recorder->clock().is_set();
     const Instant due = starting ? std::min(next_sample, last_look_ + kStartingLookInterval) : next_sample;
@@ -300,7 +266,7 @@ class ServerMonitor final : public Monitor {
               .region_id = region_id_of(node),
               .region_changes = node.region_changes()};
     if (!collect) return seen;
-    seen.collected = collected_of(now, node);
+    seen.collected = collect_traffic(now, node);
     collected_at_ = now;
     ++collections_;
     return seen;
@@ -337,52 +303,10 @@ class ServerMonitor final : public Monitor {
 
   telemetry::Sample take_sample(const Look& seen, bool exiting) {
     ++recorded_;
-    telemetry::Sample sample = sample_of(*seen.collected);
-    sample.condition = condition_since_last_sample(seen);
-    // A drained server may be out of the roster before the replicas next ask for its statements.
-    sample.stopping = exiting || seen.status.lease_state == LeaseState::kStopped;
-    // An override, or a trial, forwards even before there is a table of groups.
-    sample.incomplete =
-        last_sampled_.status.applied_version == 0 &&
-        seen.status.counters.unattributed_packets > last_sampled_.status.counters.unattributed_packets;
-    if (sample.incomplete && seen.status.applied_version == 0) {
-      for (const NodeId allocator : thread_.host().allocators)
-        telemetry::send_answer(thread_, allocator, 0, telemetry::word_of_unbilled_second());
-    }
-    // The outage policy goes by a table that may be old, so these bytes may be another group's by now.
-    sample.unconfirmed =
-        seen.status.counters.outage_policy_time > last_sampled_.status.counters.outage_policy_time &&
-        (!sample.lines.empty() ||
-         seen.status.counters.unknown_passed_packets > last_sampled_.status.counters.unknown_passed_packets);
-    sample.unconfirmed |= seen.status.counters.billing_doubts > last_sampled_.status.counters.billing_doubts;
-    // The kernel may send its backlog after the process has ended, and nobody bills it then.
-    sample.unconfirmed |= exiting && seen.status.counters.postponed_bytes > 0;
-    sample.unconfirmed_before = doubted_seconds_.exchange(0);
-    sample.unconfirmed |= sample.unconfirmed_before > 0;
-    sample.last_packet = seen.status.last_packet;
-    sample.unpoliced =
-        seen.status.counters.unpoliced_packets > last_sampled_.status.counters.unpoliced_packets;
+    telemetry::Sample sample = sampler_.take(seen, exiting, doubted_seconds_.exchange(0));
+    tell_if_unbilled(sample, seen, thread_.host().allocators, thread_);
     totals_.add_second(sample.lines);
-    last_sampled_ = {.at = seen.at, .status = seen.status, .counters = seen.counters};
     return sample;
-  }
-
-  [[nodiscard]] telemetry::Condition condition_since_last_sample(const Look& seen) const {
-    const ServerCounters& before = last_sampled_.status.counters;
-    LeaseState state = seen.status.lease_state;
-    if (state == LeaseState::kLeased && seen.status.counters.leases_lost != before.leases_lost)
-      state = LeaseState::kGrace;
-    if (state == LeaseState::kLeased && (is_unvouched(seen.status) || is_unvouched(last_sampled_.status)))
-      state = LeaseState::kUnvouched;
-    if (state != LeaseState::kStopped &&
-        seen.status.counters.out_of_service_packets != before.out_of_service_packets)
-      state = LeaseState::kStarting;
-    const Instant second_ended = std::min(seen.at, last_sampled_.at + 1s);
-    return {.lease_state = state,
-            .received_packets = seen.counters.packets_received - last_sampled_.counters.packets_received,
-            .socket_dropped_packets =
-                seen.counters.packets_overflowed - last_sampled_.counters.packets_overflowed,
-            .stalled = seen.last_stalled > second_ended - kCatchUpTime};
   }
 
   consensus::RegionId last_region_;
@@ -392,7 +316,7 @@ class ServerMonitor final : public Monitor {
   std::optional<telemetry::StartupRecorder> startup_recorder_;
   std::optional<telemetry::Recorder::Leftover> leftover_;  // Until there is a recorder.
   ByteTotals totals_;
-  Look last_sampled_{.at = kLongAgo};
+  Sampler sampler_;
   Instant last_look_ = kLongAgo;
   std::uint64_t region_changes_ = 0;
   consensus::RegionId region_id_ = consensus::kUnknownRegion;

@@ -1,5 +1,6 @@
 #include "telemetry/storage/database.h"
 
+#include <SQLiteCpp/Backup.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
 
@@ -29,6 +30,8 @@ bool survive(const Complain& complain, const std::function<void()>& work) {
     return false;
   }
 }
+
+void Database::copy_to(Database& other) { SQLite::Backup(other.sqlite_, sqlite_).executeStep(); }
 
 void Database::set_aside(const std::filesystem::path& path) {
   std::error_code ignored;  // Opening it again reports whatever is still wrong.

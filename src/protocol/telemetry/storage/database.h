@@ -59,6 +59,9 @@ class Database {
   // Writes `owner` into a file that has none. Another's counts as damaged: its contents must not be used.
   void claim_for(NodeId owner);
 
+  // Replaces all that `other` holds.
+  void copy_to(Database& other);
+
   // Reads a whole table, and throws if its rows are out of order or cannot be read.
   void check_structure(const char* table);
 
