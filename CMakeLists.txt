@@ -14,7 +14,7 @@ include(cmake/toolchain.cmake)
 include(cmake/components.cmake)
 
 # Each folder src/LAYER/NAME is one component, and declares its own dependencies.
-foreach(layer IN LISTS TIDEGATE_LAYERS)
+foreach(layer IN LISTS TIDEGATE_LAYERS TIDEGATE_ACCOUNTING)
   file(GLOB component_lists CONFIGURE_DEPENDS ${layer}/*/CMakeLists.txt)
   foreach(component_list IN LISTS component_lists)
     cmake_path(GET component_list PARENT_PATH component_folder)

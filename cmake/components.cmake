@@ -20,6 +20,8 @@ endif()
 # Each layer is an include root, so a header is known by its component: "lease/server/renewer.h".
 set(TIDEGATE_LAYERS protocol shell operating checking)
 list(TRANSFORM TIDEGATE_LAYERS PREPEND ${PROJECT_SOURCE_DIR}/src/)
+# Only what links a component of this layer can include it, so no protocol can come to depend on a database.
+set(TIDEGATE_ACCOUNTING ${PROJECT_SOURCE_DIR}/src/accounting)
 
 # Gives each test of the current folder cores that no other test uses meanwhile: two, unless it names a number.
 function(tidegate_pin_tests)
@@ -55,6 +57,9 @@ function(tidegate_component name)
   # Otherwise GCC inlines no public function of position-independent code, even within its own file.
   target_compile_options(tidegate_${name} PRIVATE -fno-semantic-interposition)
   target_include_directories(tidegate_${name} PUBLIC "$<BUILD_INTERFACE:${TIDEGATE_LAYERS}>")
+  if(CMAKE_CURRENT_SOURCE_DIR STREQUAL "${TIDEGATE_ACCOUNTING}/${name}")
+    target_include_directories(tidegate_${name} PUBLIC "$<BUILD_INTERFACE:${TIDEGATE_ACCOUNTING}>")
+  endif()
   target_link_libraries(tidegate_${name} PUBLIC ${arg_LINK})
 
   cmake_language(DEFER CALL tidegate_pin_tests)

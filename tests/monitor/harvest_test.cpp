@@ -1,4 +1,4 @@
-#include "monitor/collected_traffic.h"
+#include "watch/collected_traffic.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

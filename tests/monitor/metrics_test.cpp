@@ -6,9 +6,9 @@
 
 #include <numeric>
 
-#include "monitor/collected_traffic.h"
-#include "monitor/rollout_watch.h"
 #include "telemetry/fake_region.h"
+#include "watch/collected_traffic.h"
+#include "watch/rollout_watch.h"
 
 namespace tidegate::monitor {
 namespace {

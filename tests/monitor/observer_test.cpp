@@ -1,5 +1,5 @@
 // The replicas' observers through outages and changes of leader, in simulated time.
-#include "monitor/observer.h"
+#include "watch/observer.h"
 
 #include <gmock/gmock.h>
 

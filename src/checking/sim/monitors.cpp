@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "base/status.h"
-#include "monitor/hub_feed.h"
-#include "monitor/sampler.h"
 #include "telemetry/recorder.h"
+#include "watch/hub_feed.h"
+#include "watch/sampler.h"
 
 namespace tidegate::sim {
 namespace {

@@ -2,7 +2,7 @@ find_package(nlohmann_json REQUIRED)
 find_library(PROMETHEUS_LIBRARY prometheus-cpp-core REQUIRED)  # Its CMake package would also want curl and civetweb.
 find_package(spdlog REQUIRED)
 tidegate_component(monitor
-  LINK tidegate_telemetry tidegate_node tidegate_net tidegate_client absl::time ${PROMETHEUS_LIBRARY} spdlog::spdlog
+  LINK tidegate_watch tidegate_net tidegate_client absl::time ${PROMETHEUS_LIBRARY} spdlog::spdlog
   TEST_LINK tidegate_cluster TEST_SHARDS 6)
 tidegate_test_needs_program(monitor)
 if(TARGET monitor_test)

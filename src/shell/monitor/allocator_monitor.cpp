@@ -12,18 +12,18 @@
 #include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "monitor/foreign_usage_api.h"
-#include "monitor/hub_feed.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
 #include "monitor/rates_api.h"
-#include "monitor/rollout_watch.h"
 #include "monitor/status_page.h"
 #include "monitor/subject.h"
 #include "monitor/words.h"
 #include "node/allocator_node.h"
 #include "telemetry/hub.h"
+#include "watch/hub_feed.h"
+#include "watch/rollout_watch.h"
 
 namespace tidegate::monitor {
 namespace {

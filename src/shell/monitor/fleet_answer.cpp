@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "monitor/rollout_watch.h"
 #include "node/fleet_health.h"
+#include "watch/rollout_watch.h"
 
 namespace tidegate::monitor {
 namespace {

@@ -7,9 +7,9 @@
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
-#include "monitor/sampler.h"
 #include "telemetry/recorder.h"
 #include "telemetry/startup_recorder.h"
+#include "watch/sampler.h"
 
 namespace tidegate::monitor {
 namespace {

@@ -1,4 +1,4 @@
-#include "monitor/sampler.h"
+#include "watch/sampler.h"
 
 #include <algorithm>
 

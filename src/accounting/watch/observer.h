@@ -3,7 +3,7 @@
 #include <functional>
 #include <memory>
 
-#include "monitor/node_watch.h"
+#include "watch/node_watch.h"
 
 namespace tidegate::monitor {
 

@@ -1,4 +1,4 @@
-#include "monitor/hub_feed.h"
+#include "watch/hub_feed.h"
 
 #include <fmt/format.h>
 

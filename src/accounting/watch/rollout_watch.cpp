@@ -1,4 +1,4 @@
-#include "monitor/rollout_watch.h"
+#include "watch/rollout_watch.h"
 
 #include <algorithm>
 

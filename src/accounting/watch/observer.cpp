@@ -1,4 +1,4 @@
-#include "monitor/observer.h"
+#include "watch/observer.h"
 
 #include <algorithm>
 

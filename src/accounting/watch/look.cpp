@@ -1,7 +1,7 @@
-#include "monitor/look.h"
+#include "watch/look.h"
 
-#include "monitor/rollout_watch.h"
 #include "session/service.h"
+#include "watch/rollout_watch.h"
 
 namespace tidegate::monitor {
 namespace {

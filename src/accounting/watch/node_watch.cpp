@@ -1,4 +1,4 @@
-#include "monitor/node_watch.h"
+#include "watch/node_watch.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "monitor/group_watch.h"
+#include "watch/group_watch.h"
 
 #include <algorithm>
 #include <deque>

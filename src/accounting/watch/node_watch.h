@@ -4,9 +4,9 @@
 #include <set>
 #include <vector>
 
-#include "monitor/look.h"
 #include "telemetry/events/held_events.h"
 #include "telemetry/hub.h"
+#include "watch/look.h"
 
 namespace tidegate::monitor {
 

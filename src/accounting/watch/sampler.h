@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "base/counters.h"
-#include "monitor/collected_traffic.h"
 #include "node/server_node.h"
+#include "watch/collected_traffic.h"
 
 namespace tidegate::monitor {
 

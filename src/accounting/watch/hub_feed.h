@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <optional>
 
-#include "monitor/group_watch.h"
-#include "monitor/look.h"
-#include "monitor/observer.h"
+#include "watch/group_watch.h"
+#include "watch/look.h"
+#include "watch/observer.h"
 
 namespace tidegate::monitor {
 

@@ -1,4 +1,4 @@
-#include "monitor/collected_traffic.h"
+#include "watch/collected_traffic.h"
 
 #include <cmath>
 #include <utility>

@@ -1,0 +1,1 @@
+tidegate_component(watch LINK tidegate_node tidegate_telemetry)
