@@ -8,10 +8,11 @@ namespace {
 TEST_F(ByHand, AnOldDiskThatIsTrustedNeverNumbersAChangeAsTheServersAlreadyHaveOne) {
   const auto disk = scratch.path() / "disks" / "a0";
   const auto old_disk = scratch.path() / "old";
+  std::uint64_t cap = 10'000'000;  // Each write has another, so that it is a change.
   const auto run_allocator = [&](const std::vector<std::string>& words, int changes) {
     Program allocator(words);
     std::uint64_t version = 0;
-    for (int i = 0; i < changes; ++i) version = api(30s).put_group(group_with_cap(Rate{10'000'000})).value();
+    for (int i = 0; i < changes; ++i) version = api(30s).put_group(group_with_cap(Rate{++cap})).value();
     EXPECT_TRUE(sink.gets_packet_via(ports[3]));
     const Program::Outcome rollout =
         run_tidegate({"rollout", std::to_string(version), "--wait", "--endpoint", "http://" + ports[1],
