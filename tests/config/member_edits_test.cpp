@@ -87,7 +87,7 @@ TEST(MemberEdits, OneAddressOfALargeGroupIsALightChangeThatCopiesLittle) {
   const auto machine = created_machine();
   wire::GroupChange large = named("large");
   *large.mutable_put() = many_rows(1, 190'000, 0x0a000000).front().spec;
-  machine->execute(batch({large, put("small", "")}));
+  ASSERT_EQ(machine->execute(batch({large, put("small", "")})).message(), "");
   for (const wire::GroupChange& change :
        {patch("large", {.add = "9.9.9.9"}), patch("large", {.add = "2001:db8::/64"}),
         patch("large", {.remove = "10.1.0.7"}), patch("small", {.move = "10.2.0.7"})}) {

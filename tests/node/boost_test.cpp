@@ -104,6 +104,7 @@ TEST_F(Boosts, OfMoreGroupsThanOneCommandTakesEndTogether) {
   sell();
   std::vector<std::string> names;
   std::vector<wire::GroupChange> groups;
+  groups.reserve(kMaxCommandChanges);
   for (std::size_t i = 0; i < kMaxCommandChanges; ++i)
     groups.push_back(put(names.emplace_back(fmt::format("g{}", i)), ""));
   a(0).allocator->submit(now, batch(groups), [](Instant, const auto&) {});

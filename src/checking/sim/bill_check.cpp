@@ -45,6 +45,7 @@ Holders holders_of(const Address& address, const scenario::Scenario& scenario) {
 
 std::map<Lane, Forwarded> count_forwarded(const World& world, const scenario::Scenario& scenario) {
   std::vector<std::array<Holders, 2>> holders;
+  holders.reserve(scenario.rows.size());
   for (const scenario::Row& row : scenario.rows)
     holders.push_back({holders_of(row.destination, scenario), holders_of(row.source, scenario)});
   std::map<Lane, Forwarded> lanes;

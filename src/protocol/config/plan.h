@@ -123,7 +123,7 @@ void for_each_plan_field(const auto& visit, auto&... plans) {
 void apply_edit(const auto& edit, auto& plan) {
   for_each_plan_field(
       [](const auto&, const auto& stated, auto& value) {
-        if (stated) value = *stated;
+        if (stated) value = *stated;  // NOLINT(bugprone-optional-value-conversion): or a plan.
       },
       edit, plan);
 }

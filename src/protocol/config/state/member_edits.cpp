@@ -83,6 +83,7 @@ std::optional<Refusal> cut_members(std::span<const Prefix> holes, MappedPiece ma
 
 std::optional<Refusal> prune(Group& group) {
   std::vector<Prefix> rated;
+  rated.reserve(group.ceilings.size() + group.minimums.size());
   for (const Ceiling& ceiling : group.ceilings) rated.push_back(ceiling.member);
   for (const Minimum& minimum : group.minimums) rated.push_back(minimum.member);
   const std::vector<Prefix> near = group.cover_near(cover_of(std::move(rated)));

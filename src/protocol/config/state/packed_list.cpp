@@ -100,10 +100,11 @@ PackedList::Runs PackedList::runs_holding(std::span<const Prefix> members) const
 }
 
 void PackedList::rewrite(const Runs& runs, Edit edit) {
-  for (auto run = runs.rbegin(); run != runs.rend(); ++run) {
-    std::vector<Prefix> members = unpack({*run});
-    edit(*run, members);
-    replace(run->first, run->end, pack_members(members));
+  for (std::size_t left = runs.size(); left > 0; --left) {  // Last first, so that the others stay in place.
+    const Run& run = runs[left - 1];
+    std::vector<Prefix> members = unpack({run});
+    edit(run, members);
+    replace(run.first, run.end, pack_members(members));
   }
 }
 
