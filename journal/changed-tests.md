@@ -619,4 +619,6 @@ The author of [plans](plans.md) made these changes.
 | test | change |
 | --- | --- |
 | `DeepFeed.*`, `TwoReplicas.*` | They compare the last delta only if the command took a version. Results and whole images are still compared after each |
+| `ByHand.AnOldDiskThatIsTrusted*` | It wrote the same cap each time, which now takes no version. Each write has another cap |
+| The second checker | One more group and flow, which is boosted and suspended. Nothing else of its workload changed |
 | `HeavyChanges.AreKnownByTheirWork*` | One address added to a large group, or moved out of it, is now light, and `MemberEdits.*` requires that. The heavy cases name prefixes over all of its members |
