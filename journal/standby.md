@@ -40,7 +40,7 @@ reload already used. At a takeover the successor:
 
 1. kills the old process, unless that is dying;
 2. starts on its sockets, so that no probe of `/readyz` is refused;
-3. *fences* the old programs by one store, after which they bill and pass nothing;
+3. *fences* the old programs through their shared memory, after which they bill and pass nothing;
 4. makes an ordinary [handover](handover.md) of the estate, and wins a new lease with those debts;
 5. replaces the programs, which at tcx waits for no grace period;
 6. once the old process has gone, takes the disk and bills the rest.
@@ -68,6 +68,9 @@ lists every such debt. So it is enough that the estate, read after the fence, li
 | A write to its disk is still under way | The heir writes nothing, and is no witness, until the process has gone and the directory is synced |
 
 The family `takeovers` of the simulator kills servers every few hundred milliseconds under hard traffic.
+
+At first the fence left out the program in the driver, which could spend for up to 20 ms more. That was found by reading, and no
+run has shown an excess from it.
 
 ## The bill
 

@@ -18,6 +18,7 @@ from host import floor
 from network import enter_own_namespaces, eventually, run
 from router_test import WAIT_ALL, RouterTest
 from test_attach_handover import longest_gap
+from test_attach_xdp import DEVICES, as_on_a_wire, forwarded_by_kernel
 
 # Far below the second that a start waits. time_restart.py and the second checker hold the real bounds.
 LONGEST_GAP = 0.3
@@ -73,6 +74,24 @@ class Standby(RouterTest):
         with floor(self):
             self.assertNotIn(503, answers)
             self.assertLess(max(longest_gap(full), longest_gap(roomy)), LONGEST_GAP)
+
+    def test_takes_over_in_the_driver(self):
+        for host in "customer", "internet":
+            as_on_a_wire(host)
+        for device in "all", *DEVICES:
+            run(f"sysctl -w net.ipv4.conf.{device}.rp_filter=0", "router")
+        self.router.write_region(["lan0"], xdp=DEVICES)
+        self.router.replace_server()
+
+        def is_in_driver():
+            by_kernel, arrived = forwarded_by_kernel(), len(roomy.times)
+            time.sleep(0.2)
+            return forwarded_by_kernel() - by_kernel < (len(roomy.times) - arrived) / 2
+        with Flow(MEMBERS[1], CAP) as roomy:
+            eventually(is_in_driver)
+            self.strike(signal.SIGSTOP)
+            eventually(is_in_driver)
+        self.expect_bill("egress", roomy, group="shop")
 
     def test_takes_over_from_a_control_thread_that_hangs(self):
         server, standby = self.router.await_standby()

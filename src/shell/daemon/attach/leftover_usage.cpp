@@ -137,6 +137,9 @@ void EarlierMemory::fence() {
   Maps& maps = daemons_.begin()->second;
   maps.open_pages();
   maps.memory->has_closed_bills.set(true);
+  // The program in a driver does not look at that, and now leaves every packet to the others.
+  maps.memory->bulletin.serves_until.set(kLongAgo);
+  maps.memory->bulletin.open_from = kNever;
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
