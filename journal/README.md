@@ -44,6 +44,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [overload](overload.md): Why lost leases fed a storm of messages, and the limit that each remedy now has.
 - [thousand-servers](thousand-servers.md): What fills a machine that runs 1,000 servers, and why a sparse server rests.
 - [no-cliff](no-cliff.md): Why 0.5.0 collapsed on a full machine sooner than 0.4.0, and what a late relay sheds.
+- [late-nodes](late-nodes.md): How a server that is short of CPU keeps its tokens and its lease, and the simulator's shared cores.
 - [lease-rules](lease-rules.md): The detailed rules of leases, each with its reason.
 - [owner](owner.md): The owner is elected apart from the Raft leader, and without a disk. **Partly superseded** by [shard-ballots](shard-ballots.md).
 - [safe-share](safe-share.md): A server without a lease takes cap ÷ N only on proof from its peers.

@@ -622,3 +622,13 @@ The author of [plans](plans.md) made these changes.
 | `ByHand.AnOldDiskThatIsTrusted*` | It wrote the same cap each time, which now takes no version. Each write has another cap |
 | The second checker | One more group and flow, which is boosted and suspended. Nothing else of its workload changed |
 | `HeavyChanges.AreKnownByTheirWork*` | One address added to a large group, or moved out of it, is now light, and `MemberEdits.*` requires that. The heavy cases name prefixes over all of its members |
+
+## Late nodes
+
+The author of [late-nodes](late-nodes.md) made these changes.
+
+| test | change |
+| --- | --- |
+| The checker of all lease tests, `Fleet::follow()` | A lease may now resume up to 200 ms after its end, as the rule has changed. The gap counts as part of the lease, so no proof of silence may touch it. A short lease still may not resume. `Lease.DoesNotGoOn*` tests the bound |
+| `FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore` | It passes, and is now `SwampedOwner.GetsOverThatFlood*`. The margin is thin: seeds 2 and 3 gave 92.2 and 90.1% |
+| Two rules in `safety_rules.toml` | Their text follows `extend_lease()` |

@@ -19,7 +19,7 @@ L and G are in `terms.h`, and the rest in `timing.h`. They are fixed at build ti
 
 ## When a server has no lease
 
-A lease that has run out never resumes: the next has a new identity and starts with nothing. A server stops asking for
+But for [answers that are read late](late-nodes.md#late-answers), a lease that has run out never resumes: the next has a new identity and starts with nothing. A server stops asking for
 renewal, and only keeps in touch, when:
 
 | condition | why |

@@ -278,12 +278,13 @@ void Fleet::observe_server(const Node& node) {
   headless_until_ = std::max(headless_until_, node.true_time(terms.headless_until));
   if (terms.lease == 0) return;
   check_fencing(node, terms);
-  follow(spells_[node.id.index], terms.lease, node.true_time(terms.lease_until));
+  // A gap counts as a part of the spell, which no proof of silence may touch.
+  follow(spells_[node.id.index], terms.lease, node.true_time(terms.lease_until), at_least(kPledgeDelay));
   ASSERT_LE(terms.short_lease_until, terms.lease_until);
   // Each process counts its short leases from one.
   if (node.now() < terms.short_lease_until) {
     follow(short_spells_[node.id.index], terms.lease + terms.short_lease,
-           node.true_time(terms.short_lease_until));
+           node.true_time(terms.short_lease_until), 0s);
   }
 }
 
@@ -300,9 +301,11 @@ void Fleet::check_fencing(const Node& node, const LeaseTerms& terms) {
   }
 }
 
-void Fleet::follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until) const {
+void Fleet::follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until,
+                   Duration longest_gap) const {
   if (spells.empty() || spells.back().lease != lease) spells.push_back({lease, now_, kNever - Instant{}});
-  ASSERT_TRUE(until == spells.back().to || now_ <= spells.back().to) << "a lease that had run out resumed";
+  ASSERT_TRUE(until == spells.back().to || now_ - longest_gap <= spells.back().to)
+      << "a lease that had run out resumed";
   spells.back().to = until;
 }
 

@@ -118,7 +118,7 @@ class Fleet {
   void observe_server(const Node& node);
   void observe_replica(const Node& node, const OwnerLease& owner_lease);
   void check_fencing(const Node& node, const LeaseTerms& terms);
-  void follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until) const;
+  void follow(std::vector<Spell>& spells, std::uint64_t lease, Duration until, Duration longest_gap) const;
   void check_proofs(const Node& node, const std::vector<Silence>& silences, Spells& spells);
 
   ShardMap shards_;

@@ -39,6 +39,27 @@ TEST_F(Lease, ALeaseThatRanOutDuringAPauseDoesNotResume) {
   EXPECT_NE(fleet.server(0).terms().lease, before);
 }
 
+// It runs for just long enough to send a heartbeat, and reads the answers in its next turn.
+TEST_F(Lease, OutlastsTurnsThatAreOverHalfItsLengthApart) {
+  for (int turn = 0; turn < 20; ++turn) {
+    const Duration wait = turn == 0 ? 2 * kHeartbeatGap : kLeaseLength * 5 / 8;
+    fleet.pause(kS0, wait);
+    fleet.run(wait + fleet.network.delay);
+  }
+  fleet.run(kLeaseLength);
+  EXPECT_EQ(fleet.lease_state(0), LeaseState::kLeased);
+  EXPECT_EQ(fleet.server(0).leases_won(), 1);
+}
+
+TEST_F(Lease, DoesNotGoOnOnceItsServerMayHavePledged) {
+  for (const Duration wait : {100ms, 250ms, 370ms}) {
+    fleet.pause(kS0, wait);
+    fleet.run(wait + fleet.network.delay);
+  }
+  fleet.run(1s);
+  EXPECT_GT(fleet.server(0).leases_won(), 1);
+}
+
 TEST_F(Lease, SurvivesFivePercentLossAndASlowPathWithOneReplicaDead) {
   fleet.network = {.delay = 25ms, .loss = 0.05};
   fleet.kill(kA2);

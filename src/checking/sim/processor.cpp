@@ -38,7 +38,7 @@ void Processor::wake(std::uint32_t /*tag*/) {
   const std::optional<Lane> lane = next_lane();
   if (const Duration turn = world_.now() - running_since_;
       running_on_ != nullptr && (has_stalled || !lane || turn >= SharedCores::kLongestTurn))
-    std::exchange(running_on_, nullptr)->give_back(turn);
+    std::exchange(running_on_, nullptr)->give_back(priority_, turn);
   if (has_stalled || !lane) return wake_for_next();
   if (shared_ != nullptr && running_on_ == nullptr) return await_turn();
   std::deque<Work>& waiting = lanes_.at(static_cast<std::size_t>(*lane));
@@ -49,6 +49,7 @@ void Processor::wake(std::uint32_t /*tag*/) {
 
 void Processor::run(Lane lane, const Work& work) {
   busy_ = true;
+  if (lane >= Lane::kTimer && std::exchange(phase_, lane) != lane) phase_began_ = time_used_;
   cost_ = code_time_.step;
   const bool measured = code_time_.slowdown > 0;
   const Duration start = measured ? thread_time() : 0ns;
@@ -79,6 +80,7 @@ void Processor::await_turn() {
 
 std::optional<Processor::Lane> Processor::next_lane() const {
   const auto& [replicas, urgent, timer, ordinary, packets] = lanes_;
+  if (shared_ != nullptr && replicas.empty()) return urgent.empty() ? next_phase() : Lane::kUrgent;
   if (!packets.empty() && world_.now() >= batch_due_) return Lane::kPackets;
   if (!replicas.empty()) return Lane::kReplicas;
   if (!timer.empty() && world_.now() >= timer_due_) return Lane::kTimer;
@@ -86,6 +88,16 @@ std::optional<Processor::Lane> Processor::next_lane() const {
   if (!ordinary.empty() && (timer.empty() || world_.now() < turn_ends_)) return Lane::kOrdinary;
   if (!timer.empty()) return Lane::kTimer;
   return packets.empty() ? std::nullopt : std::optional(Lane::kPackets);
+}
+
+// With waits for a core, all work is overdue at once, and the order of the daemon's loop decides.
+std::optional<Processor::Lane> Processor::next_phase() const {
+  const auto has_work = [&](Lane lane) { return !lanes_.at(static_cast<std::size_t>(lane)).empty(); };
+  if (phase_ == Lane::kOrdinary && has_work(phase_) && time_used_ < phase_began_ + kTurnLength) return phase_;
+  std::array loop{Lane::kPackets, Lane::kOrdinary, Lane::kTimer};
+  std::ranges::rotate(loop, std::ranges::find(loop, phase_) + 1);
+  const auto* const next = std::ranges::find_if(loop, has_work);
+  return next == loop.end() ? std::nullopt : std::optional(*next);
 }
 
 }  // namespace tidegate::sim

@@ -62,6 +62,7 @@ class Processor final : private Sleeper {
   void wake_for_next();
   void await_turn();
   [[nodiscard]] std::optional<Lane> next_lane() const;
+  [[nodiscard]] std::optional<Lane> next_phase() const;
 
   World& world_;
   CodeTime code_time_;
@@ -79,6 +80,8 @@ class Processor final : private Sleeper {
   SharedCores::Priority priority_{};
   SharedCores* running_on_ = nullptr;
   TrueTime running_since_{};
+  Lane phase_ = Lane::kTimer;
+  Duration phase_began_{};  // In time used.
 };
 
 }  // namespace tidegate::sim

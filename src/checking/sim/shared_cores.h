@@ -21,9 +21,10 @@ class SharedCores {
 
   SharedCores(World& world, double cores);
 
-  // Calls `run` when the thread's turn comes. It must give the core back.
+  // Calls `run` when the thread's turn comes, which for a raised one interrupts a usual one. It must give the
+  // core back.
   void request(Priority priority, std::function<void()> run);
-  void give_back(Duration turn);
+  void give_back(Priority priority, Duration turn);
 
   // From now on there are cores for all.
   void end_shortage();
@@ -33,7 +34,10 @@ class SharedCores {
 
   World& world_;
   std::int64_t free_;
-  double absence_;  // For each second of a turn.
+  std::int64_t usual_turns_ = 0;  // That are under way.
+  std::int64_t interrupting_ = 0;
+  Duration interrupted_for_{};  // The next turn to end takes that much longer.
+  double absence_;              // For each second of a turn.
   std::array<std::deque<std::function<void()>>, 2> waiting_;
 };
 

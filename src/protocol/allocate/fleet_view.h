@@ -24,6 +24,7 @@ struct ServerView {
   std::uint32_t session = 0;             // Never reused by this owner.
   Duration round_trip{};                 // Nearly every one is shorter.
   Duration usual_round_trip{};
+  Duration lateness{};                 // See PathGauge.
   std::optional<ProcessMark> process;  // As it has greeted, unless it is gone.
   absl::btree_set<CapId> claims;
 };

@@ -216,16 +216,17 @@ Instant TokenServer::try_lend(Instant now, Pools pools, const Waiter& waiter, Du
   }
   if (turn > now) return turn;
 
-  const Duration round_trip = std::min(fleet_.servers[waiter.server].round_trip, 2 * tuning::kFarRoundTrip);
-  // One that has waited in a queue waits for a frame too.
-  const Instant usual_end =
-      now + round_trip + tuning::kTokenLife + (waiter.since < now ? fleet_.spacing : 0s);
+  const ServerView& server = fleet_.servers[waiter.server];
+  const Duration round_trip = std::min(server.round_trip, 2 * tuning::kFarRoundTrip);
+  // A token that ran out unread would only be asked for again. One that has waited in a queue waits for a
+  // frame too.
+  const Instant usual_end = now + std::min(round_trip + server.lateness, 2 * tuning::kFarRoundTrip) +
+                            tuning::kTokenLife + (waiter.since < now ? fleet_.spacing : 0s);
   // Another shard's token may have run out while this one was queued, and must then be fetched again.
   auto extension = 0ms;
   if (waiter.is_partial) {
-    const Duration patience = std::ranges::none_of(pools, &Account::is_full)
-                                  ? patience_with_room(fleet_.servers[waiter.server], round_trip)
-                                  : 0s;
+    const Duration patience =
+        std::ranges::none_of(pools, &Account::is_full) ? patience_with_room(server, round_trip) : 0s;
     extension = std::chrono::floor<std::chrono::milliseconds>(round_trip + fleet_.spacing + patience);
   }
   const Instant until = waiter.is_partial ? usual_end + at_least(extension) : usual_end;

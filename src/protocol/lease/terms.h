@@ -48,7 +48,7 @@ struct OwnerRoute {
 //  - after a wake, let waiting control messages be read before waiting packets are admitted.
 struct LeaseTerms {
   std::uint64_t lease = 0;            // The newest lease's identity, never reused; 0 before the first.
-  Instant lease_until = kLongAgo;     // Once this has passed, only a lease with a new identity follows.
+  Instant lease_until = kLongAgo;     // Once passed, it rises again only if no owner can have noticed.
   Instant vouched_until = kLongAgo;   // Nobody is headless before this: slices may pass the even share.
   Instant headless_until = kLongAgo;  // Nobody is vouched for before this: the even share is safe.
   Instant pledged_until = kLongAgo;   // This server does not vouch before this.

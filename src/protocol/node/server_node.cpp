@@ -94,6 +94,8 @@ void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message
   parts.share_lease_terms(now);
   parts.lease.set_greeted(now, parts.slices.greeted());
   parts.post_bulletin(now);
+  // A late server reads all its tokens before its timers run, and a heartbeat must not wait for that.
+  if (message.has_slice() && now - lease::kHurriedGap >= parts.lease_deadline()) tick(now);
 }
 
 void ServerNode::tick(Instant now) {
@@ -294,7 +296,7 @@ ServerStatus ServerNode::status(Instant now) const {
   status.counters.token_requests = parts_->slices.stats().token_requests;
   status.counters.leases_won = won;
   status.counters.revocations = parts_->lease.revocations();
-  status.counters.leases_lost = won - (now < terms().lease_until ? 1 : 0);
+  status.counters.leases_lost = won - (now < terms().lease_until + lease::kPledgeDelay ? 1 : 0);
   return status;
 }
 

@@ -149,6 +149,8 @@ void OrderedStream::label(wire::SliceMessage& message) {
 bool OrderedStream::acknowledge(Instant now, const wire::SliceFrame& frame) {
   const std::uint64_t before = acknowledged();
   if (sent_ > 0 && frame.acknowledged() > before) {
+    link_->path().note_lateness(now, now - outgoing_.front().first_sent - round_trip() - link_->leeway() -
+                                         tuning::kAcknowledgementDelay);
     const std::size_t done = std::min<std::uint64_t>(sent_, frame.acknowledged() - before);
     for (std::size_t i = 0; i < done; ++i) link_->links_.bundler_.give_back(std::move(outgoing_[i].message));
     outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<std::ptrdiff_t>(done));
@@ -183,7 +185,7 @@ Duration OrderedStream::timeout() const {
   // The mean follows a backlog too slowly.
   const Duration round_trip = std::max(slow_round_trip(), link_->path().last_round_trip());
   return std::min(round_trip + tuning::kAcknowledgementDelay * 3 / 2, kLongestTimeout) + link_->leeway() +
-         backlog_;
+         backlog_ + link_->path().lateness(outgoing_.front().last_sent);
 }
 
 }  // namespace tidegate

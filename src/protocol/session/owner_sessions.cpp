@@ -192,6 +192,7 @@ void Owner::judge_reach(Instant now, ServerIndex server) {
   constexpr int kLinksAveraged = 64;
   frame_gap += (stream.link().frame_gap() - frame_gap) / kLinksAveraged;
   spacing += (stream.link().spacing() - spacing) / kLinksAveraged;
+  servers[server].lateness = stream.link().path().lateness(now);
   servers[server].usual_round_trip = stream.round_trip();
   servers[server].round_trip = stream.slow_round_trip();
   if (std::exchange(servers[server].reach, reach) != reach) accounts_.reach_changed(now, server);
@@ -258,7 +259,8 @@ void Owner::send(Instant now, ServerIndex server, const AddressList& answer) {
   if (answer.entries.empty()) return;
   Peer& peer = peers_[server];
   watch_for_answer(server, now + frame_gap);
-  write(answer, [&](std::size_t bytes) -> auto& { return peer.stream->batch(bytes, now + frame_gap); });
+  write(
+      answer, [&](std::size_t bytes) -> auto& { return peer.stream->batch(bytes, now + frame_gap); });
   ++stats_.slice_entries;
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "lease/fading_peak.h"
 #include "session/datagram_count.h"
 #include "session/stamp.h"
 #include "wire/slice.pb.h"
@@ -55,6 +56,17 @@ class PathGauge {
   [[nodiscard]] Duration delay() const { return delay_; }
   [[nodiscard]] Duration last_round_trip() const { return best_round_trip_ + delay_; }
 
+  // A frame has been acknowledged this long after that was due.
+  void note_lateness(Instant now, Duration by) {
+    if (by > 0s && !has_lost_lately(now)) lateness_.note(now, std::min(by, 2 * tuning::kFarRoundTrip));
+  }
+
+  // For so long the other end has lately left frames unread, as when it waits for a core. Round trips hide
+  // that, as they time only the newest datagram that it has read.
+  [[nodiscard]] Duration lateness(Instant now) const {
+    return std::clamp<Duration>(lateness_.at(now), 0s, 2 * tuning::kFarRoundTrip);
+  }
+
   // Either way.
   [[nodiscard]] bool has_lost_lately(Instant now) const {
     return others_lost_ > 0 || count_->has_lost_lately(now);
@@ -79,6 +91,7 @@ class PathGauge {
   Duration delay_{};
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
+  lease::FadingPeak lateness_{kLongAgo, 100ms};
 
   std::shared_ptr<DatagramCount> count_;
   std::uint32_t others_lost_ = 0;

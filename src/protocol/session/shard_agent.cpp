@@ -41,7 +41,8 @@ void ShardAgent::follow_owners_roster(Instant now) {
 
 void ShardAgent::prepare_for(Instant now, const LeaseTerms& terms) {
   const OwnerRoute last = std::exchange(owner_, terms.owner(shard_.id));
-  if (terms.lease != terms_.lease || owner_.ballot != last.ballot) end_session(now);
+  const bool resumes = !session_ && now >= terms_.lease_until && now < terms.lease_until;
+  if (terms.lease != terms_.lease || owner_.ballot != last.ballot || resumes) end_session(now);
   if (!session_) return;
   follow_route();
   // The owner answers along the route that it last heard from.
@@ -284,7 +285,8 @@ wire::SliceReport& ShardAgent::add(const Report& report) {
 }
 
 void ShardAgent::add(const AddressList& list) {
-  write(list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
+  write(
+      list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
   ++stats_.demand_entries;
 }
 

@@ -58,7 +58,11 @@ class ControlPort {
   void drive(Node& node) {
     take_lookups();
     take_keys();
+    // Tokens go before new packets, which would only ask for more. Turns are counted and not timed, so that a
+    // wait for a core does not end them.
     transport_->deliver_waiting();
+    for (int turn = 1; turn < kMostTurns && transport_->next_deadline() <= local_now(); ++turn)
+      transport_->deliver_waiting();
     if (node.region_changes() != region_changes_) {
       region_changes_ = node.region_changes();
       learn_addresses(node.region());
@@ -83,6 +87,8 @@ class ControlPort {
   }
 
  private:
+  static constexpr int kMostTurns = 10;
+
   ControlPort(const EventLoop& loop, std::unique_ptr<Transport> transport, KeyFile key_file, Moves moves)
       : loop_(&loop),
         transport_(std::move(transport)),

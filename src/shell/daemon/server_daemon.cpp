@@ -69,6 +69,9 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLi
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     host.monitor().before_packets(local_now(), host.node());
     std::exchange(readable, false) || !watched ? port.serve() : port.note_empty(now);
+    // A thread mostly loses its core among its packets. It must not then act on the lack of answers that have
+    // come.
+    if (local_now() > woke + 2 * kTurnLength) host.loop().run_once(kLongAgo);
     due = end_round(process, host, hops, links, &port);
   }
 }

@@ -11,6 +11,12 @@ namespace {
 
 constexpr std::size_t kRememberedBeats = kLeaseLength / kHurriedGap;
 
+// Nobody can prove a lease over while a majority counts its heartbeats without a break. So their answers may
+// be read after its end, until the server may have pledged.
+bool may_renew(const LeaseTerms& terms, Instant now, Instant sent) {
+  return sent < terms.lease_until && now < terms.lease_until + kPledgeDelay;
+}
+
 }  // namespace
 
 LeaseRenewer::LeaseRenewer(Instant now, ServerContext& context, std::uint64_t random)
@@ -198,13 +204,14 @@ void LeaseRenewer::forget_ballots() {
 // a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
 void LeaseRenewer::judge_path(Instant now, Instant sent, bool counts, ReplicaState& replica_state) const {
   const Instant lease_until = context_.terms.lease_until;
-  const bool lasting = now < lease_until && now - lease_won_ > kLeaseLength;
+  const bool lasting = may_renew(context_.terms, now, sent) && now - lease_won_ > kLeaseLength;
   if (sent <= replica_state.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
   std::ranges::rotate(replica_state.recent, replica_state.recent.end() - 1);
   replica_state.recent.front() = sent;
   if (!counts) return;
 
-  const bool wary = leases_won_ > 0 && now >= lease_until && lease_until - lease_won_ < kBriefLease;
+  const bool wary =
+      leases_won_ > 0 && !lasting && now >= lease_until && lease_until - lease_won_ < kBriefLease;
   // Stamps round down, so this counts the beats from the oldest of `recent` to the one before `sent`.
   const auto tries =
       std::ranges::lower_bound(beats_, sent) - std::ranges::lower_bound(beats_, replica_state.recent.back());
@@ -233,19 +240,22 @@ void LeaseRenewer::extend_lease(Instant now, std::size_t counter, Instant sent,
   if (until <= to_beat || sent <= waived_through_) return;
   std::erase_if(counts_, [&](const Count& count) { return count.until <= to_beat; });
   counts_.push_back({counter, until, sent - micros(answer.counted_for_us())});
-  const Instant renewed_by = now < terms.lease_until ? terms.lease_until - at_most(kLeaseLength) : kNever;
-  const auto counted = [&](std::size_t seat) {
-    const auto extends = [&](const Count& count) {
-      return count.seat == seat && count.until == until && count.unbroken_from <= renewed_by;
-    };
-    return std::ranges::any_of(counts_, extends) ? until : kLongAgo;
+  const auto is_counted_since = [&](Instant renewed_by) {
+    return until == quorum_.latest([&](std::size_t seat) {
+      const auto extends = [&](const Count& count) {
+        return count.seat == seat && count.until == until && count.unbroken_from <= renewed_by;
+      };
+      return std::ranges::any_of(counts_, extends) ? until : kLongAgo;
+    });
   };
-  if (quorum_.latest(counted) != until) return;
-  if (now >= terms.lease_until) terms.lease = begin_lease(now);
+  const Instant renewed_by = terms.lease_until - at_most(kLeaseLength);
+  const bool goes_on = may_renew(context_.terms, now, sent) && is_counted_since(renewed_by);
+  if (!goes_on && (now < terms.lease_until || !is_counted_since(kNever))) return;
+  if (!goes_on) terms.lease = begin_lease(now);
   terms.lease_until = until;
   vouches_until_ = until + kPledgeDelay;
   renewed_at_ = sent;
-  if (renewed_by != kNever) renewal_wait_.note(now, now - renewed_by);
+  if (goes_on) renewal_wait_.note(now, now - renewed_by);
   extend_short_lease(now, std::min(until, sent + at_most(answer.short_lease_ms() * 1ms)));
 }
 

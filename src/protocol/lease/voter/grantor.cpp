@@ -31,6 +31,9 @@ constexpr Duration kLongestRelayPause = 1s;
 constexpr unsigned kFirstReminders = (kRemindedWithin - kRemindAfter) / kReminderGap + 1;
 constexpr int kMostRepeatsPerRound = 128;
 
+// Servers that are short of CPU find nearly every answer slow. The few that they do not must unseat no owner.
+constexpr std::uint32_t kLeastGrade = kJudgedBeats / 4;
+
 // Whether the heartbeat has waited too long to win a lease, right behind one that was answered. Those of a
 // server whose clock has stood still look as old, and need their answers, but come no faster than they were
 // sent.
@@ -356,7 +359,7 @@ std::uint32_t Grantor::sum_of_grades(Instant now) const {
   for (const NodeId server : roster_.servers()) {
     const ServerRecord& record = records_[server.index];
     // A server without a lease gains nothing from an owner that it can reach, and a takeover costs the rest.
-    if (now - record.echoed < kEchoLife && record.is_leased(now)) sum += record.grade;
+    if (now - record.echoed < kEchoLife && record.is_leased(now)) sum += std::max(record.grade, kLeastGrade);
   }
   return sum;
 }

@@ -1,0 +1,80 @@
+# A late node must do less work, and never more
+
+## The problem
+
+[A region on a full machine](no-cliff.md) collapsed, and the simulator could not show it: each of its nodes had a core.
+This entry is about the protocol's part in that collapse.
+
+## The model
+
+`Mishap::Kind::kFewCores` makes the threads of some nodes queue for some cores. A turn lasts up to 3 ms and begins with a
+wake-up of 30 µs. An allocator's two raised threads interrupt the others. A part of a core is a core that stays away after
+each turn, as under a quota. Code has fixed prices, so a run repeats from its seed. A socket holds 90 ms of packets.
+`FullMachine.*` plays four cases on it.
+
+The model has no rests, no cost of a cold cache, and no thread that loses its core between a verdict and its send.
+
+## What went wrong
+
+Drops were counted by their line of code, in a fleet of 64 servers and among 60 small full caps on 12.
+
+| cause | how it showed | remedy |
+| --- | --- | --- |
+| **Round trips hide a late reader.** An echo times the newest datagram, which has waited least | A fifth of all tokens ran out unread, and were asked for again | `PathGauge::lateness()`: how late acknowledgements have lately come, up to 140 ms. Tokens live that much longer, and frames are repeated that much later |
+| **A thread acted before it read.** A relay mostly loses its core among its packets, and then ran its timers | It repeated frames whose answers had come, reminded its peers, and sent heartbeats with a stale echo | After a long turn it reads its sockets again |
+| **New packets went before the tokens of old ones.** A turn read tokens for 1 ms by the clock, which a wait for a core used up | Frames grew stale in the queue, until the owner took the server for deaf and ended its lease | Up to ten turns, counted and not timed. A heartbeat that is 20 ms overdue goes first |
+| **A lease needed two turns within 400 ms:** one to send a heartbeat, and one to read the answer | A new lease needs a round trip of 150 ms, so a lost one stayed lost, and its server polled the others for pledges | [Late answers count](#late-answers) |
+| **A few quick answers unseated an owner.** Late servers grade every allocator near 0, and 1 is far better than 0 | A takeover waited 0.5 s for the late servers' greetings | Each leased server counts for at least a quarter of a full grade |
+
+## Late answers
+
+A lease now goes on if the answers to a heartbeat that was sent within it are read up to 200 ms after its end. Turns may
+then be 300 ms apart, which is the life of an echo. Before, it was 150 to 200.
+
+- **No owner has noticed.** The answers must show that a majority has counted the lease's heartbeats without a break of
+  400 ms. A proof of silence needs such a break at a majority. That rule was there already, for clocks that stand still,
+  and never depended on when the answers are read.
+- **The server has promised nothing else.** It pledges only from 200 ms after the end, and a heartbeat that it has waived
+  since wins nothing.
+- **In the gap it is in its grace,** as before. Its slices then grow back from that moment, as after a lapse of its short
+  lease, which has ended too and must be confirmed anew. `enforce` and `ledger` are unchanged.
+
+The lease tests' checker now counts the gap as a part of the lease, which no proof of silence may touch.
+
+## What each gains
+
+Simulated, one run each, in thousands of packets forwarded in the two seconds of the shortage. Each row adds to the one
+above. The small caps are offered 55 and have half the CPU that they need. The fleet is offered 41, and has two thirds.
+
+| | small caps | tokens that ran out | fleet | leases lost |
+| --- | --- | --- | --- | --- |
+| With enough CPU | 46, 48 | 4 | 39, 38 | 0 |
+| Before | 19, 24 | 38,000 | 14, 2 | 65 |
+| Read before the timers | 23, 30 | 16,000 | not run alone | |
+| Longer tokens, and late answers | 27, 31 | 1,100 | 23, 24 | 1 |
+| Later repeats, and later overdue; the least grade | 26, 30 | 600 | 23, 26 | 0 |
+
+The last row's later overdue was taken out again. Those rows had a model in which messages always went first. With the
+daemon's own order, `FullMachine.*` showed the need to read all tokens: its fleet went from 9,600 to 11,900 packets in the
+first second of overload, and its small caps from 3,600 to 5,500.
+
+With the old order of reading, the longer tokens alone took the small caps from 21 and 20 to 25 and 30.
+
+## What failed
+
+- **A larger window of asks,** and a frame gap that ignores the backlog: no gain. A server that is short of CPU then loses
+  in its socket what it had lost in its queues.
+- **Judging a server too far by its best round trip.** It gained in one run of three. Few packets were lost to "too far",
+  which had been the first guess.
+- **A shorter queue at the pool for a late server,** and tokens for one that is overdue: no gain.
+- **Counting a late server as overdue later.** It halved the leases lost far past the limit, but hid a flapping server,
+  whose cap then got 90% in place of 95.
+- **100 ms more for every token.** It did as well as the measured lateness, but ties up a pool for longer after each death.
+- **Unseating an owner sooner, the worse its grade.** A starved allocator's worst second rose from 88 to 91%, but stalls
+  that all allocators share then unseated one.
+
+## What is left
+
+- A starved allocator keeps its shards for up to 370 ms. Where nearly every packet needs a token, the region's second has 81 to 96%.
+- Where turns are over 300 ms apart, leases are still lost: 19 to 27 among 64 servers with under half the CPU that they need.
+- With all three allocators at under a third of what they need, token traffic falls to a quarter.
