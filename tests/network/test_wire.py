@@ -133,14 +133,44 @@ class Wire(unittest.TestCase):
         self.region.nodes["s0"].terminate()
         self.assertEqual(self.region.nodes["s0"].wait(30), 0)
 
-    def test_a_dead_port_makes_the_server_unready_and_is_named(self):
+    def test_a_dead_port_makes_the_server_unready_and_is_named_and_nothing_is_billed_for_it(self):
         self.start("--cap 10Gbps")
         run("ip link set eth0 down", "internet")
         self.addCleanup(run, "ip link set eth0 up", "internet")
         eventually(lambda: self.region.ask("s0", "/readyz") == (503, "the port `outside` has no link\n"))
         eventually(lambda: "s0: the port `outside` has no link" in self.region.attempt("status").stdout)
+        offer([(self.customer[0], frame(upload(number))) for number in range(100)], 1000)
+        time.sleep(0.5)
         run("ip link set eth0 up", "internet")
         eventually(lambda: self.region.attempt("status --check").returncode == 0)
+        self.customer[0].send(frame(upload(0, length=100)))
+        self.expect_bill(0, 100)
+
+    def test_a_frame_that_is_too_long_for_the_other_port_is_not_billed(self):
+        run("ip link set outside0 mtu 1280")
+        self.addCleanup(run, "ip link set outside0 mtu 1500")
+        self.start("--cap 10Gbps")
+        for length in (1400, 1280):
+            self.customer[0].send(frame(upload(0, length=length)))
+        self.expect_bill(0, 1280)
+
+    def test_a_server_exits_if_its_device_is_deleted(self):
+        run("ip link add spare up type veth peer name far")
+        run("ip link set far up")
+        self.region.write([{"wire": {**SERVERS[0]["wire"], "outside": "net_af_xdp0,iface=spare"}},
+                           SERVERS[1]])
+        self.region.start("s0", "s1")
+        run("ip link delete spare")
+        self.assertEqual(self.region.nodes["s0"].wait(30), 1)
+
+    def test_memif_starts_again_after_a_crash(self):
+        port = "net_memif{0},id={0},role=server,socket-abstract=no,socket=" + f"{self.region.folder}/memif"
+        self.region.write([{"wire": {"outside": port.format(0), "members": port.format(1)}}, SERVERS[1]])
+        for _ in range(2):
+            with subprocess.Popen(self.region.command("server", "s0")) as server:
+                eventually(lambda: server.poll() is not None or "link" in self.region.ask("s0", "/readyz")[1])
+                self.assertIsNone(server.poll())
+                server.kill()
 
     def test_crossed_cables_fail_the_status(self):
         self.start("--cap 10Mbps")

@@ -13,6 +13,8 @@ constexpr unsigned kLongestLlcPayload = 1500;  // Up to this, the type is a leng
 constexpr unsigned kEtherSlowProtocols = 0x8809;
 constexpr unsigned kEtherLongLlc = 0x8870;
 constexpr unsigned kEtherLldp = 0x88cc;
+constexpr unsigned kEtherPrecisionTime = 0x88f7;
+constexpr unsigned kEtherFaultManagement = 0x8902;
 constexpr unsigned kEtherCustomerVlan = 0x8100;
 constexpr unsigned kEtherServiceVlan = 0x88a8;
 constexpr unsigned kEtherOldServiceVlan = 0x9100;
@@ -79,7 +81,8 @@ bool is_link_control(Bytes frame) {
   const std::size_t offset = payload_offset(frame);
   const unsigned type = read16(frame, offset - 2);
   if (type <= kLongestLlcPayload || type == kEtherLongLlc) return is_llc_control(frame.subspan(offset));
-  return type == kEtherSlowProtocols || type == kEtherLldp;
+  return type == kEtherSlowProtocols || type == kEtherLldp || type == kEtherPrecisionTime ||
+         type == kEtherFaultManagement;
 }
 
 std::size_t payload_offset(Bytes frame) {

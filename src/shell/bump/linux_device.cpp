@@ -73,9 +73,11 @@ absl::Status prepare_linux_device(unsigned index, unsigned longest_frame) {
   return device.call(SIOCSIFFLAGS) ? absl::OkStatus() : errno_status("cannot bring up " + name);
 }
 
-bool linux_device_has_link(unsigned index) {
+std::optional<LinuxLink> link_of_linux_device(unsigned index) {
   Device device(index);
-  return device.call(SIOCGIFFLAGS) && (device.request.ifr_flags & IFF_RUNNING) != 0;
+  if (!device.call(SIOCGIFMTU)) return std::nullopt;
+  const unsigned longest_frame = device.request.ifr_mtu + ETH_HLEN + 4;  // Linux allows for one tag.
+  return LinuxLink{device.call(SIOCGIFFLAGS) && (device.request.ifr_flags & IFF_RUNNING) != 0, longest_frame};
 }
 // NOLINTEND(cppcoreguidelines-pro-type-union-access)
 

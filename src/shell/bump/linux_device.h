@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "absl/status/status.h"
 
 // A port such as AF_XDP lies on a device of Linux, of which its driver says too little.
@@ -11,6 +13,12 @@ namespace tidegate::bump {
 // For AF_XDP, which leaves the frames of any further queue to Linux.
 [[nodiscard]] absl::Status check_linux_queues(unsigned index, unsigned queues);
 
-[[nodiscard]] bool linux_device_has_link(unsigned index);
+struct LinuxLink {
+  bool is_up = false;
+  unsigned longest_frame = 0;
+};
+
+// Nothing if the device is gone.
+[[nodiscard]] std::optional<LinuxLink> link_of_linux_device(unsigned index);
 
 }  // namespace tidegate::bump

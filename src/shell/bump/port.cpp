@@ -1,7 +1,10 @@
 #include "bump/port.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <rte_dev.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <string_view>
@@ -9,6 +12,7 @@
 #include "base/status.h"
 #include "bump/dpdk.h"
 #include "bump/linux_device.h"
+#include "net/fd.h"
 
 namespace tidegate::bump {
 namespace {
@@ -17,6 +21,28 @@ constexpr std::uint16_t kJumboMtu = 9216;
 
 // Linux keeps a part of each buffer, and DPDK's header another.
 constexpr unsigned kLongestLinuxFrame = RTE_MBUF_DEFAULT_DATAROOM - 256;
+
+constexpr unsigned kMemifBuffer = 2048;
+
+// Empty if the port's spelling lacks it.
+std::string setting_in(const std::string& spelling, const std::string& name) {
+  const std::size_t found = spelling.find("," + name + "=");
+  if (found == std::string::npos) return "";
+  const std::size_t start = found + name.size() + 2;
+  return spelling.substr(start, spelling.find(',', start) - start);
+}
+
+// One that a crash has left would refuse the next start. A live one, of another type, refuses in other words.
+void remove_dead_socket(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  const Fd probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (std::error_code ignored;
+      std::filesystem::is_socket(path, ignored) &&
+      connect(probe.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
+      errno == ECONNREFUSED)
+    std::filesystem::remove(path, ignored);
+}
 
 rte_eth_conf settings_for(const rte_eth_dev_info& facts) {
   rte_eth_conf settings{};
@@ -37,9 +63,16 @@ rte_eth_conf settings_for(const rte_eth_dev_info& facts) {
 absl::StatusOr<std::unique_ptr<Port>> Port::open(const std::string& spelling) {
   const std::optional<std::string> card = pci_address_of(spelling);
   const std::string name = card.value_or(spelling.substr(0, spelling.find(',')));
+  unsigned longest_frame = UINT16_MAX;
+  if (name.starts_with("net_memif")) {
+    // DPDK 22.11 garbles the frames after one that spans two of the ring's buffers.
+    if (!absl::SimpleAtoi(setting_in(spelling, "bsize"), &longest_frame)) longest_frame = kMemifBuffer;
+    if (setting_in(spelling, "role") == "server" && setting_in(spelling, "socket-abstract") == "no")
+      remove_dead_socket(setting_in(spelling, "socket"));
+  }
   if (std::uint16_t id = 0;
       (card || rte_dev_probe(spelling.c_str()) == 0) && rte_eth_dev_get_port_by_name(name.c_str(), &id) == 0)
-    return std::unique_ptr<Port>(new Port(id));
+    return std::unique_ptr<Port>(new Port(id, longest_frame));
   if (card) {
     return absl::FailedPreconditionError(fmt::format(
         "DPDK has no card at {0}. Install its driver, and run `dpdk-devbind.py -b vfio-pci {0}`", name));
@@ -89,10 +122,16 @@ absl::Status Port::start(std::span<rte_mempool* const> pools) {
   return dpdk_status(result == -ENOTSUP ? 0 : result, "cannot make it take other machines' frames");
 }
 
-bool Port::has_link() const {
-  if (linux_index_ != 0) return linux_device_has_link(linux_index_);
-  rte_eth_link link{};
-  return rte_eth_link_get_nowait(id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP;
+Port::Link Port::check_link() {
+  if (linux_index_ == 0) {
+    rte_eth_link link{};
+    const bool is_up = rte_eth_link_get_nowait(id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP;
+    return link_ = is_up ? Link::kUp : Link::kDown;
+  }
+  const std::optional<LinuxLink> link = link_of_linux_device(linux_index_);
+  if (!link) return link_ = Link::kGone;
+  longest_frame_ = link->longest_frame;
+  return link_ = link->is_up ? Link::kUp : Link::kDown;
 }
 
 std::uint64_t Port::overflowed() const {

@@ -8,7 +8,7 @@ constexpr std::uint64_t kSamplesToJudge = 50;
 
 }  // namespace
 
-PortWatch::PortWatch(const Port& outside, const Port& members, const std::deque<Forwarder>& forwarders)
+PortWatch::PortWatch(Port& outside, Port& members, const std::deque<Forwarder>& forwarders)
     : outside_(outside), members_(members), forwarders_(forwarders) {
   look();
   thread_ = std::jthread([this](const std::stop_token& stop) {
@@ -17,9 +17,12 @@ PortWatch::PortWatch(const Port& outside, const Port& members, const std::deque<
 }
 
 void PortWatch::look() {
-  dead_link_ = !outside_.has_link()   ? "the port `outside` has no link"
-               : !members_.has_link() ? "the port `members` has no link"
-                                      : nullptr;
+  const Port::Link outside = outside_.check_link();
+  const Port::Link members = members_.check_link();
+  dead_link_ = outside != Port::Link::kUp   ? "the port `outside` has no link"
+               : members != Port::Link::kUp ? "the port `members` has no link"
+                                            : nullptr;
+  if (outside == Port::Link::kGone || members == Port::Link::kGone) has_lost_device_ = true;
   // A reading that fails gives 0.
   overflowed_ = std::max<std::uint64_t>(overflowed_, outside_.overflowed() + members_.overflowed());
   judge_samples();

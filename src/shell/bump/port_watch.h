@@ -13,11 +13,14 @@ namespace tidegate::bump {
 // Looks at both ports ten times a second, on a thread of its own. Any thread may read what it has found.
 class PortWatch {
  public:
-  PortWatch(const Port& outside, const Port& members, const std::deque<Forwarder>& forwarders);
+  PortWatch(Port& outside, Port& members, const std::deque<Forwarder>& forwarders);
 
   // Each is a sentence that lasts for ever, or null if all is well.
   [[nodiscard]] const char* dead_link() const { return dead_link_; }
   [[nodiscard]] const char* reversal() const { return reversal_; }
+
+  // A port's device has been deleted. Only a new process can open its successor.
+  [[nodiscard]] bool has_lost_device() const { return has_lost_device_; }
 
   [[nodiscard]] std::uint64_t overflowed() const { return overflowed_; }
 
@@ -25,13 +28,14 @@ class PortWatch {
   void look();
   void judge_samples();
 
-  const Port& outside_;
-  const Port& members_;
+  Port& outside_;
+  Port& members_;
   const std::deque<Forwarder>& forwarders_;
   std::uint64_t paying_ = 0;  // As last judged.
   std::uint64_t reversed_ = 0;
   std::atomic<const char*> dead_link_ = nullptr;
   std::atomic<const char*> reversal_ = nullptr;
+  std::atomic<bool> has_lost_device_ = false;
   std::atomic<std::uint64_t> overflowed_ = 0;
   std::jthread thread_;
 };

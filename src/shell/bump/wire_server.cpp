@@ -18,6 +18,9 @@
 namespace tidegate::bump {
 namespace {
 
+// For so long, a port may have taken frames after its link was lost. Linux can be a second late to say so.
+constexpr Duration kUnseenLinkLoss = 1200ms;
+
 using Ports = std::array<std::unique_ptr<Port>, 2>;  // The outside's, and the members'.
 
 absl::StatusOr<Ports> open_ports(const RegionFile::Server& entry) {
@@ -58,7 +61,10 @@ void serve(Process& process, ServerHost& host, const PortWatch& watch) {
     const char* const dead_link = watch.dead_link();
     const char* const reversal = watch.reversal();
     const char* const fault = dead_link != nullptr ? dead_link : reversal;
+    if (dead_link != nullptr && host.missed_duty() == nullptr && host.node().ready(local_now()))
+      host.monitor().doubt_bill(kUnseenLinkLoss);
     host.set_missed_duty(dead_link);
+    if (watch.has_lost_device()) host.leave();
     host.node().set_port_fault(fault != nullptr ? fault : "");
     if (reversal != nullptr && reversal != told) spdlog::error("{}", reversal);
     told = reversal;
@@ -91,7 +97,9 @@ absl::Status run(const RegionFile& file, NodeId self) {
     threads.emplace_back([&forwarder](const std::stop_token& stop) { forwarder.run(stop); });
     if (!entry.wire.cores.empty()) TIDEGATE_TRY(pin(threads.back(), entry.wire.cores[queue]));
   }
-  serve(process, host, PortWatch(*ports[0], *ports[1], forwarders));
+  const PortWatch watch(*ports[0], *ports[1], forwarders);
+  serve(process, host, watch);
+  if (watch.has_lost_device()) return absl::FailedPreconditionError("a port's device is gone");
   TIDEGATE_TRY(host.node().failure());
   spdlog::info("stopped");
   return absl::OkStatus();
