@@ -86,6 +86,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [kernel-speed](kernel-speed.md): Where an attached server's CPU goes, and what sends packets to its daemon.
 - [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
 - [attached-queues](attached-queues.md): Queues, stacked devices and fragments behind an attached server's verdict, and what no counter can tell.
+- [wire](wire.md): A server between two ports on DPDK: which end pays, what passes free, and how the routers' own sessions cross.
 - [ports](ports.md): An attached server charges and bills a packet in one step, at a port, and stamps only the few that it must know again.
 - [port-devices](port-devices.md): Which devices can be ports, how ways round them are found, and a start with 1,000 TAPs.
 - [attached-exits](attached-exits.md): Until 0.5.0, an attached server charged at the entry, and billed at the exit by a note in the packet.

@@ -26,6 +26,18 @@ None of the rejected ones was built.
   threads by a packet socket.
 - **Both of those drivers always report a link,** so a server was ready on a device that was down. It now asks Linux.
 
+## What a tester found
+
+| find | now |
+| --- | --- |
+| AF_XDP takes frames for a dead link, or over the device's MTU, and drops them. 5,000 of 5,000 were billed | The port takes none once it is seen dead, and the time before is a gap. Long frames are dropped before they pay |
+| A device that was made anew left the server unready for good | It exits |
+| After a crash, `memif`'s socket refused the next start | A dead one is removed |
+| `memif` in DPDK 22.11 does not clear a descriptor's flag "more follows". After one frame of 2,100 bytes, 2,000 frames became 337,000. `testpmd` does the same | The server sends no frame over one buffer. It cannot guard against a peer that does, as its driver trusts the ring |
+| A peer with too few queues | Open. The driver does not say how many are connected |
+
+Fragments, three kinds of tag, 6,000 damaged frames, exempt groups, ceilings and 91 kills of a peer gave exact bills.
+
 ## What is left
 
 - No card has been run, and VPP is not among Debian 12's packages.
