@@ -148,6 +148,7 @@ void run(const std::vector<std::string>& words) {
   const Clock::time_point start = Clock::now() + milliseconds(1500);  // The wire sees its links by then.
   std::deque<Tally> tallies(2 * queues);
   std::vector<std::jthread> threads;
+  threads.reserve(tallies.size());
   for (std::size_t i = 0; i < tallies.size(); ++i) {
     threads.emplace_back([&, i] {
       settle_on(std::stoul(words[4 + i]));
@@ -164,4 +165,5 @@ void run(const std::vector<std::string>& words) {
 }  // namespace
 }  // namespace tidegate::bench
 
+// NOLINTNEXTLINE(bugprone-exception-escape): it ends the benchmark.
 int main(int argc, char** argv) { tidegate::bench::run({argv + 1, argv + argc}); }

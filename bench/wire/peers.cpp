@@ -104,7 +104,7 @@ void run(const std::vector<std::string>& words) {
   const Ends ends({words[0], words[1]}, queues, 40'000, busy_bytes == 0 ? 0 : (queues + 1) * kShaperBuffers);
   const rte_hash* const table = busy_bytes == 0 ? nullptr : make_table();
   std::vector<std::jthread> threads;
-  for (std::uint16_t queue = 0; queue < queues; ++queue) {
+  for (std::size_t queue = 0; queue < queues; ++queue) {
     std::array<rte_sched_port*, 2> shapers{};
     if (table != nullptr) shapers = {make_shaper(busy_bytes), make_shaper(busy_bytes)};
     threads.emplace_back([&, queue, shapers] {

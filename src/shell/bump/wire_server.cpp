@@ -92,7 +92,7 @@ absl::Status run(const RegionFile& file, NodeId self) {
 
   std::deque<Forwarder> forwarders;
   std::vector<std::jthread> threads;
-  for (std::uint16_t queue = 0; queue < entry.threads; ++queue) {
+  for (std::uint32_t queue = 0; queue < entry.threads; ++queue) {
     Forwarder& forwarder = forwarders.emplace_back(host, queue, *ports[0], *ports[1]);
     threads.emplace_back([&forwarder](const std::stop_token& stop) { forwarder.run(stop); });
     if (!entry.wire.cores.empty()) TIDEGATE_TRY(pin(threads.back(), entry.wire.cores[queue]));
