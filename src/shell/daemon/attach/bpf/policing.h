@@ -66,9 +66,11 @@ extern "C" {
   return static_cast<int>(CorePolicer(*core).screen(reinterpret_cast<Frame&>(*words), cap));
 }
 
+// Caps with lanes lose packets only while the daemon has stalled, and their reports would put it further
+// behind.
 [[gnu::noinline]] int report_lost(FrameWords* words, unsigned cap) {
   CoreMemory* const core = this_core();
-  if (core != nullptr && words != nullptr)
+  if (core != nullptr && words != nullptr && !has_lane(cap))
     CorePolicer(*core).report_lost(reinterpret_cast<Frame&>(*words), cap);
   return 0;
 }
@@ -169,7 +171,7 @@ int carry_out(Packet& packet, CoreMemory& core, Frame& frame, Toll toll, Outcome
     if (action != kDrop) return action;
     core.overflowed_packets.add(1);
     count_unsent(core, outcome.cap, frame.header.length);
-    if (outcome.cap != 0) report_lost(words_of(frame), outcome.cap);
+    report_lost(words_of(frame), outcome.cap);
     return kDrop;
   }
   mark_congestion(packet, frame);
