@@ -11,7 +11,8 @@ namespace {
 
 constexpr std::size_t kMostRead = 32;       // From each TAP, in one batch.
 constexpr std::size_t kMostReleased = 256;  // More than a batch can add, so that every line gets shorter.
-constexpr std::size_t kMaxHeldBytes = std::size_t{48} << 20U;
+constexpr std::size_t kMostQueuedBytes = std::size_t{64} << 20U;  // 20 ms of more TCP than a thread carries.
+constexpr std::size_t kMaxHeldBytes = 2 * (kMostQueuedBytes + tuning::kMostHeldBytes);  // See PacketBytes.
 static_assert(kMostReleased < kReleases);
 
 // The control thread wakes nobody, so this thread looks for the verdicts on held packets this often.
@@ -75,6 +76,7 @@ TapPort::TapPort(Taps& taps, ServerHost& host, KernelCores& kernel)
 void TapPort::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "packets");
   worker_.promise_batches();
+  worker_.hold_up_to(kMostQueuedBytes);
   Instant emptied_at = local_now();
   Instant next_loss_check = kLongAgo;
   Instant next_device_check = kLongAgo;
