@@ -12,6 +12,7 @@ import functools
 import json
 import os
 import pathlib
+import signal
 import struct
 import subprocess
 import sys
@@ -72,9 +73,10 @@ class RouterBed:
         self.control.run(options.program, "init", "--config", config, "--id", "a0")
         self.control.start(options.program, "allocator", "--config", config, "--id", "a0")
         # What a server pins must not outlive it.
-        self.servers = [router.start("sh", "-c", 'mount -t tmpfs none /run && exec "$@"', "sh",
-                                     options.program, "server", "--config", config, "--id", f"s{i}")
-                        for i, router in enumerate(self.routers)]
+        for i, router in enumerate(self.routers):
+            router.start("sh", "-c", 'mount -t tmpfs none /run && exec "$@"', "sh",
+                         options.program, "server", "--config", config, "--id", f"s{i}")
+        self.control.cleanup.callback(self.kill_servers)
         self.set_cap = functools.partial(
             self.control.run, options.program, "group", "set", "customer", "--mode", options.mode,
             "--members", f"{LOADED},{BYSTANDER}", "--wait", "--timeout", 30,
@@ -86,8 +88,19 @@ class RouterBed:
             time.sleep(0.1)
         sys.exit("The routers did not become ready.")
 
+    def server_pids(self) -> list[int]:
+        """Each server is several processes, and nothing else runs on the routers."""
+        return [int(pid) for router in self.routers
+                for pid in subprocess.check_output(["ip", "netns", "pids", router.name]).split()]
+
+    def kill_servers(self) -> None:
+        while pids := self.server_pids():
+            for pid in pids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+
     def servers_cpu_seconds(self) -> float:
-        stats = (pathlib.Path(f"/proc/{server.pid}/stat").read_text().split() for server in self.servers)
+        stats = (pathlib.Path(f"/proc/{pid}/stat").read_text().split() for pid in self.server_pids())
         return sum(int(fields[13]) + int(fields[14]) for fields in stats) / os.sysconf("SC_CLK_TCK")
 
     def rates(self, seconds: int) -> list[float]:

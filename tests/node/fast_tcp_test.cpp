@@ -153,6 +153,18 @@ TEST_F(FastTcp, DenseUdpBesideItNeverWaitsAndLeavesItTheRestAndItsQueue) {
   EXPECT_GT(worker.held(), 15);
 }
 
+TEST_F(FastTcp, UdpThatHasOnceHadToWaitSoonLeavesItsQueue) {
+  std::vector mixed(25, packet_to(1, 1250, /*host=*/2));
+  mixed.push_back(tcp(kOffloaded / 2));
+  run(18ms, std::vector(2, tcp(kOffloaded)));
+  run(kStep, std::vector(400, mixed.front()));
+  ASSERT_GT(worker.held(), 100);
+  run(100ms, mixed);
+  EXPECT_EQ(server.offer(mixed.front()), Verdict::kForward);
+  EXPECT_GT(worker.held(), 0);
+  EXPECT_EQ(plane.reordered, 0);
+}
+
 TEST_F(FastTcp, UdpThatAFullLaneHasNoRoomForIsDroppedAtOnce) {
   server.make_full({.chance = 0.8, .full = true});
   run(100ms, {tcp(kOffloaded)});

@@ -61,10 +61,16 @@ Ticket HeldLines::add(const PacketHeader& header, const Charge& charge, const Cu
 
 void HeldLines::wait(Ticket ticket) {
   Line& line = *packets_[ticket].line;
-  (line.first_waiting == kNone ? line.first_waiting : packets_[line.last_waiting].next_waiting) = ticket;
-  line.last_waiting = ticket;
+  const PacketHeader& header = packets_[ticket].header;
+  const bool passes_tcp = header.tcp_flow == kNotTcp;
+  const bool is_first = line.waiting == (passes_tcp ? line.waiting_tcp : 0);
+  Ticket& link =
+      is_first ? line.first_waiting : packets_[passes_tcp ? line.last_other : line.last_waiting].next_waiting;
+  packets_[ticket].next_waiting = std::exchange(link, ticket);
+  if (packets_[ticket].next_waiting == kNone) line.last_waiting = ticket;
   ++line.waiting;
-  line.waiting_tcp += packets_[ticket].header.is_tcp() ? 1 : 0;
+  line.waiting_tcp += header.is_tcp() ? 1 : 0;
+  if (!header.is_tcp()) line.last_other = ticket;
   if (!std::exchange(line.listed, true)) with_waiters_.push_back(&line);
 }
 

@@ -12,7 +12,9 @@
 namespace tidegate {
 
 // The packets that one worker holds. Those between the same two groups form a *line*, and leave in order:
-// first those that the control thread has, and then those that wait here. It allocates only when it is made.
+// first those that the control thread has, and then those that wait here. But what is surely not TCP goes
+// ahead of TCP, or a dense flow that had once met TCP's queue would never leave it. This allocates only when
+// it is made.
 class HeldLines {
  public:
   static constexpr Ticket kNone = kMaxHeldPackets;
@@ -29,6 +31,7 @@ class HeldLines {
     std::uint32_t waiting_tcp = 0;
     Ticket first_waiting = kNone;
     Ticket last_waiting = kNone;
+    Ticket last_other = kNone;         // Of the waiters that are not TCP, while there are any.
     Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
     Instant overtaken_at = kLongAgo;   // When a packet last went past it, as the server was open.
     SideTraffic side_traffic;
