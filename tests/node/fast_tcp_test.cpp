@@ -157,7 +157,7 @@ TEST_F(FastTcp, UdpThatHasOnceHadToWaitSoonLeavesItsQueue) {
   std::vector mixed(25, packet_to(1, 1250, /*host=*/2));
   mixed.push_back(tcp(kOffloaded / 2));
   run(18ms, std::vector(2, tcp(kOffloaded)));
-  run(kStep, std::vector(400, mixed.front()));
+  run(kStep, std::vector(800, mixed.front()));
   ASSERT_GT(worker.held(), 100);
   run(100ms, mixed);
   EXPECT_EQ(server.offer(mixed.front()), Verdict::kForward);
