@@ -251,24 +251,25 @@ class LaneRules {
     }
     if (!core_.may_draw()) return Fit::kNoRoom;
     const bool in_hand = core_.has_credit(stop, length);
-    if (in_hand && !stop.is(LaneTerms::kFull)) return Fit::kRoom;
+    const bool may_wait = precedence.is_tcp && stop.has_queue();
+    if (in_hand && !stop.is(LaneTerms::kFull) && !may_wait) return Fit::kRoom;
 
     LaneNotes& notes = core_.notes(stop);
     Duration limit = kDeepestSlowBucket;
     Fit fit = Fit::kRoom;
     const Duration depth{stop.terms->depth_ns.get()};
-    if (precedence.is_tcp && stop.has_queue()) {
+    // So long a backlog may be that of an earlier lane.
+    if (notes.drained_at > now + depth) notes.drained_at = now + core_.bucket(stop).backlog(now);
+    const Duration backlog = notes.drained_at - now;
+    if (may_wait) {
       const Duration waited = std::clamp(core_.queue_wait(now, stop), 0ns, +tuning::kTcpQueue);
       if (precedence.markable && stop.is(LaneTerms::kFull) && waited > tuning::kTcpQueue * 3 / 4)
         fit = Fit::kMarked;
-      if (in_hand) return fit;
       limit = room_for_tcp(precedence.priority, depth, waited);
+      if (in_hand) return backlog > limit ? Fit::kNoRoom : fit;
     } else if (stop.is(LaneTerms::kFull)) {
       const Duration eighth{depth.count() >> 3U};
       const Duration below{stop.has_queue() ? depth.count() >> 1U : 0};  // The ranks lie above TCP's.
-      // So long a backlog may be that of an earlier lane.
-      if (notes.drained_at > now + depth) notes.drained_at = now + core_.bucket(stop).backlog(now);
-      const Duration backlog = notes.drained_at - now;
       limit = below + room_for(precedence.priority, depth - below);
       if (precedence.priority == Priority::kExcess && precedence.markable) limit += eighth;
       if (backlog > limit) return Fit::kNoRoom;
@@ -279,7 +280,9 @@ class LaneRules {
       // Credit serves all priorities, so a draw for any may go beyond the limit by its own size.
       limit += eighth;
     }
-    const bool drawn = core_.try_draw(now, stop, length, limit, set_aside);
+    // Or TCP would spend what other traffic has drawn from the room above its own.
+    const bool is_contested = stop.has_queue() && 2 * backlog > depth;
+    const bool drawn = core_.try_draw(now, stop, length, limit, set_aside || is_contested);
     notes.drained_at = now + core_.bucket(stop).backlog(now);
     return drawn ? fit : Fit::kNoRoom;
   }
