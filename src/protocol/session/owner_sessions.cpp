@@ -259,8 +259,7 @@ void Owner::send(Instant now, ServerIndex server, const AddressList& answer) {
   if (answer.entries.empty()) return;
   Peer& peer = peers_[server];
   watch_for_answer(server, now + frame_gap);
-  write(
-      answer, [&](std::size_t bytes) -> auto& { return peer.stream->batch(bytes, now + frame_gap); });
+  write(answer, [&](std::size_t bytes) -> auto& { return peer.stream->batch(bytes, now + frame_gap); });
   ++stats_.slice_entries;
 }
 

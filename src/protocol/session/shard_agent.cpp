@@ -285,8 +285,7 @@ wire::SliceReport& ShardAgent::add(const Report& report) {
 }
 
 void ShardAgent::add(const AddressList& list) {
-  write(
-      list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
+  write(list, [&](std::size_t bytes) -> auto& { return session_->stream.batch(bytes); });
   ++stats_.demand_entries;
 }
 
