@@ -44,6 +44,18 @@ TEST_F(StatusPage, NeedsATokenAndThenFollowsTheRegion) {
   EXPECT_TRUE(shows("does not answer"));
 }
 
+TEST_F(StatusPage, ShowsASuspensionAndABoostBesideThePlan) {
+  ASSERT_TRUE(api->write_state("PUT", "acme", "boost", R"({"ingress_cap": "2Gbps", "for": "1h"})").ok());
+  ASSERT_TRUE(api->write_state("PUT", "acme", "suspension", "").ok());
+  sign_in();
+  browser.type_and_enter("#subject", "acme");
+  EXPECT_TRUE(reads("#group-name", "suspended.*boosted"));
+  EXPECT_TRUE(
+      reads("#summary",
+            "It is now boosted to ingress_cap 2Gbps until .*; suspended. Its plan has ingress 10 Mbps"));
+  EXPECT_TRUE(reads("#events", "suspended.*boosted to"));
+}
+
 TEST_F(StatusPage, ALookUpShowsALossInEitherDirectionWithItsPeriodAndTalkers) {
   const Flow leaving(server(0).data, Rate{15'000'000}, kOutsider, kMember);
   const auto arriving = flow(1, 1);
