@@ -91,6 +91,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [port-devices](port-devices.md): Which devices can be ports, how ways round them are found, and a start with 1,000 TAPs.
 - [attached-exits](attached-exits.md): Until 0.5.0, an attached server charged at the entry, and billed at the exit by a note in the packet.
 - [attached-passages](attached-passages.md): Until 0.5.0, a note named a record, which followed a packet through bridges and tunnels to the last exit.
+- [standby](standby.md): A second process takes over from an estate in shared memory, and why no cap is passed.
 - [handover](handover.md): A server that stops in order leaves its debts to the next process, which need not wait.
 - [address-table](address-table.md): The table that finds an address's group.
 - [workers](workers.md): Packets are policed on many cores without a lock.

@@ -632,3 +632,11 @@ The author of [late-nodes](late-nodes.md) made these changes.
 | The checker of all lease tests, `Fleet::follow()` | A lease may now resume up to 200 ms after its end, as the rule has changed. The gap counts as part of the lease, so no proof of silence may touch it. A short lease still may not resume. `Lease.DoesNotGoOn*` tests the bound |
 | `FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore` | It passes, and is now `SwampedOwner.GetsOverThatFlood*`. The margin is thin: seeds 2 and 3 gave 92.2 and 90.1% |
 | Two rules in `safety_rules.toml` | Their text follows `extend_lease()` |
+
+## For the standby
+
+| test | what has changed | why |
+| --- | --- | --- |
+| The rig of `tests/network`, and `test_attach_region.py` | Servers have `"standby": false`, but in `test_attach_standby.py` and beside the last release | They kill or pause the one process, to see what the kernel does without it |
+| `test_tells_systemd_of_its_process_*` | It skips the watchdog's notices | They now come first |
+| The second checker's `kill` and `pause` of a router, and the demo's | They reach all of its processes | They stand for the machine |

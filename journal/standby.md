@@ -67,7 +67,8 @@ lists every such debt. So it is enough that the estate, read after the fence, li
 | It was silent for so long that the server was started elsewhere | An estate is good for 800 ms, and such a start waits 1 s |
 | A write to its disk is still under way | The heir writes nothing, and is no witness, until the process has gone and the directory is synced |
 
-The family `takeovers` of the simulator kills servers every few hundred milliseconds under hard traffic.
+The family `takeovers` of the simulator kills servers every few hundred milliseconds under hard traffic. Of its first 120 seeds none
+failed, and the fullest second held 100.20%.
 
 At first the fence left out the program in the driver, which could spend for up to 20 ms more. That was found by reading, and no
 run has shown an excess from it.
@@ -91,7 +92,8 @@ not turned for a millisecond, and counts only time in which it ran itself.
 | asleep though it was woken, held by a debugger, or frozen with its cgroup | 100 ms |
 | runnable | 500 ms |
 
-The last two double with each such takeover in ten minutes, up to 16 times, and are 16 times as long if there is nothing to hand over.
+The last two double with each such takeover in ten minutes, up to 16 times. A process that has nothing to hand over is ended
+only after 8 s of silence.
 A robust mutex, as the twin had, is not released until a core has been dumped, and says nothing of a stop.
 
 ## What each change gained
@@ -112,6 +114,9 @@ all made took 255 and 174 ms, and the next standby was ready after 33 s.
 
 ## What is left
 
+- A reload takes the standby's place at once, and watches only once its programs are loaded. A failure in that second or two costs a
+  cold start. Keeping both would take a third set of TAPs and of memory.
+- Without a lease, the heir could take up its even share at once if it knew its predecessor's pledges. It waits for them to end.
 - A new standby's start can stall a core. The kernel clears each page of 38 MB without a break, which took 100 ms here, where the host
   had yet to back the memory. With no core free, the server lost its lease at that time in three runs, and traffic stopped for up to 933 ms.
   Touching the memory first, by small maps or by a mapping, took it to between 65 and 110 ms, and was dropped.

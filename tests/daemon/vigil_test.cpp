@@ -51,7 +51,7 @@ TEST_F(VigilTest, EachStallDoublesItsPatienceButNotForASignal) {
 
 TEST_F(VigilTest, ItIsSlowToEndAProcessThatHasNothingToHandOver) {
   signs.can_hand_over = false;
-  EXPECT_EQ(patience(kRunnable), 8s);
+  for (const ThreadState state : {kRunnable, kBlocked, kStopped}) EXPECT_EQ(patience(state), 8s);
   EXPECT_EQ(patience(kDying), 1ms);
 }
 

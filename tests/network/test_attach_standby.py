@@ -117,12 +117,15 @@ class Standby(RouterTest):
         self.assertIn("even-shares", self.router.ask("metrics")[1] + self.router.tidegate("status --json"))
 
     def test_known_issue_takes_over_without_allocators_but_waits_as_at_a_start(self):
-        self.router.await_standby()
+        before = self.router.await_standby()
         self.router.nodes["a0"].send_signal(signal.SIGSTOP)
         eventually(lambda: self.router.ask("readyz") == (200, "headless\n"))
         with Flow(MEMBERS[0], 2 * CAP) as flow:
             time.sleep(1)
-            self.router.override("even-shares")
+            for number in signal.SIGSTOP, signal.SIGCONT:  # It is better left alive.
+                os.kill(before[0], number)
+                time.sleep(0.1)
+            self.assertEqual(self.router.await_standby(), before)
             self.strike(signal.SIGKILL)
             since = time.time()
             eventually(lambda: fullest_second(flow, since=since) > 0.8 * CAP)
@@ -140,7 +143,7 @@ class Standby(RouterTest):
     def test_a_standby_is_replaced_and_leaves_nothing_at_a_stop(self):
         server, standby = self.router.await_standby()
         pins = len(list(PINS.iterdir()))
-        os.kill(standby, signal.SIGKILL)
+        os.kill(standby, signal.SIGSTOP)
         self.assertEqual(self.router.await_standby(other_than=standby)[0], server)
         self.assertEqual(len(list(PINS.iterdir())), pins)
         self.strike(signal.SIGKILL)
@@ -158,6 +161,15 @@ class Standby(RouterTest):
         time.sleep(0.1)
         os.kill(server, signal.SIGKILL)
         self.assertNotEqual(self.router.await_standby(other_than=standby)[0], server)
+        eventually(self.router.is_leased)
+
+    def test_a_reload_takes_over_from_a_server_that_stops_while_it_loads(self):
+        server, standby = self.router.await_standby()
+        old = self.router.nodes["s0"]
+        self.router.spawn_server()
+        eventually(lambda: not os.path.exists(f"/proc/{standby}"))
+        os.kill(server, signal.SIGSTOP)
+        old.wait(30)
         eventually(self.router.is_leased)
 
     def test_outlives_its_main_process_and_feeds_the_watchdog(self):

@@ -159,13 +159,20 @@ TEST_F(HandoverTest, ANodeThatHasStoodByWaitsFromWhenItTakesOver) {
 class EstateTest : public HandoverTest {
  protected:
   EstateTest() {
-    kill({servers[0]});
-    s(0).server.emplace(
-        now, ServerOptions{.id = servers[0], .seeds = all, .seed = 7, .disk = s(0), .estate = estate_.get()},
-        s(0));
+    start_with_estate();
     run(3s);
   }
   ~EstateTest() override { kill({servers[0]}); }
+
+  void start_with_estate() {
+    kill({servers[0]});
+    estate_.reset(static_cast<Estate*>(calloc(1, sizeof(Estate))));
+    s(0).server.emplace(
+        now,
+        ServerOptions{
+            .id = servers[0], .seeds = all, .seed = random(), .disk = s(0), .estate = estate_.get()},
+        s(0));
+  }
 
   Will will_after(Duration silence) {
     return read_will(now + silence, *estate_, [this](CapId cap) { return &s0().bucket(cap); });
@@ -178,7 +185,7 @@ class EstateTest : public HandoverTest {
   }
 
  private:
-  std::unique_ptr<Estate, decltype(&free)> estate_{static_cast<Estate*>(calloc(1, sizeof(Estate))), free};
+  std::unique_ptr<Estate, decltype(&free)> estate_{nullptr, free};
 };
 
 TEST_F(EstateTest, AKilledProcessLeavesALeaseAtOnceAndItsDebts) {
@@ -218,6 +225,28 @@ TEST_F(EstateTest, ThereIsNoHandoverAfterALongSilenceOrAPledge) {
   cut_off_allocators();
   while (s0().terms().pledged_until == kLongAgo) run(kStep);
   EXPECT_EQ(will_after(0s).handover, std::nullopt);
+}
+
+TEST_F(EstateTest, InAnOutageItsHeirMayPledgeWithNoOtherProofIfItHasTheVersion) {
+  cut_off_allocators();
+  run(2s);
+  wire::Handover word;
+  ASSERT_TRUE(word.ParseFromString(will_after(0s).table_word.value()));
+  EXPECT_EQ(will_after(1s).table_word, std::nullopt);
+  for (const int ahead : {1, 0}) {
+    filter = [](NodeId from, NodeId to, const wire::Envelope& message) {
+      return from.role == to.role && !(to == server_id(0) && message.lease().has_proof());
+    };
+    s(0).records.clear();
+    start_with_estate();
+    wire::Handover given = word;
+    given.set_version(word.version() + ahead);
+    s0().inherit(now, given.SerializeAsString(), 0s);
+    run(1s);
+    EXPECT_EQ(s0().terms().pledged_until, kLongAgo);
+    run(2s);
+    EXPECT_EQ(s0().terms().pledged_until > now, ahead == 0);
+  }
 }
 
 TEST_F(EstateTest, AnOverrideKeepsItsEnd) {

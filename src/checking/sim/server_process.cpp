@@ -53,7 +53,8 @@ void ServerProcess::end_stop(Instant now) {
 }
 
 void ServerProcess::leave_will() {
-  handover_ = read_will(now(), *estate_, [this](CapId cap) { return &node_->bucket(cap); }).handover;
+  const Will will = read_will(now(), *estate_, [this](CapId cap) { return &node_->bucket(cap); });
+  handover_ = will.handover ? will.handover : will.table_word;
   stopped_at_ = world().now();
 }
 

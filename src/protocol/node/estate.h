@@ -18,10 +18,11 @@ namespace tidegate {
 // It starts as zero bytes. Its instants are of its writer's clock.
 struct Estate {
   // Raise it with any change to this file, to a DebtNote or to a Bucket.
-  static constexpr std::uint32_t kLayout = 1;
+  static constexpr std::uint32_t kLayout = 2;
 
   std::atomic<Instant> noted_at;    // Whenever the node runs.
   std::atomic<bool> can_hand_over;  // Cleared before it does anything that a handover could not carry.
+  std::atomic<bool> may_pledge;     // See PledgeGate.
   std::atomic<bool> is_ready;
   std::atomic<consensus::RegionId> region;
   std::atomic<std::uint64_t> version;  // No other node has been told of a higher one.
@@ -32,7 +33,8 @@ struct Estate {
 
 // What the next process inherits.
 struct Will {
-  std::optional<std::string> handover;  // See handover.h. Without one, it waits as after a crash.
+  std::optional<std::string> handover;    // See handover.h. Without one, it waits as after a crash.
+  std::optional<std::string> table_word;  // In place of that, for Inheritance: only the right to pledge.
   Override override;
 };
 

@@ -9,6 +9,7 @@ namespace tidegate {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kTableWordFormat = 2;  // It names a table, and no debts. It is never in a file.
 
 // Rounds up.
 std::uint32_t span_until(Instant now, Instant end) {
@@ -61,8 +62,13 @@ Will read_will(Instant now, const Estate& estate, FindBucket find_bucket) {
   if (const Duration left = estate.override_until.load() - now; left > 0s)
     will.override = {estate.override_mode, left};
   const Duration silence = now - estate.noted_at.load();
-  if (estate.can_hand_over && silence >= 0s && silence < kLeaseLength + kGraceLength)
-    will.handover = read_handover(now, estate, find_bucket);
+  const bool is_fresh = silence >= 0s && silence < kLeaseLength + kGraceLength;
+  if (is_fresh && estate.can_hand_over) will.handover = read_handover(now, estate, find_bucket);
+  if (is_fresh && estate.may_pledge) {
+    wire::Handover word = begin_handover({estate.region, estate.version});
+    word.set_format(kTableWordFormat);
+    will.table_word = word.SerializeAsString();
+  }
   return will;
 }
 
@@ -80,14 +86,15 @@ std::optional<std::string> write_handover(Instant now, TableInForce table, const
 void Inheritance::receive(Instant now, const std::string& handover, Duration age) {
   written_at_ = now - at_most(age);
   if (at_least(age) >= lease::kServerStartWait || !handover_.emplace().ParseFromString(handover) ||
-      handover_->format() != kFormat)
+      (handover_->format() != kFormat && handover_->format() != kTableWordFormat))
     handover_.reset();
 }
 
 // Others have been told that the last process's version is in force here, and a change is never rolled back.
-bool Inheritance::try_take_up(Instant now, TableInForce table, GateTable& gates) {
-  if (!handover_ || table.version < handover_->version()) return false;
-  if (handover_->region() != consensus::kUnknownRegion && handover_->region() != table.region) return false;
+Inheritance::Gain Inheritance::take_up(Instant now, TableInForce table, GateTable& gates) {
+  if (!handover_ || table.version < handover_->version()) return Gain::kNone;
+  if (handover_->region() != consensus::kUnknownRegion && handover_->region() != table.region)
+    return Gain::kNone;
   const auto after = [&](std::uint32_t span_us) {
     return written_at_ + std::min(at_least(micros(span_us)), lease::kServerStartWait);
   };
@@ -102,8 +109,7 @@ bool Inheritance::try_take_up(Instant now, TableInForce table, GateTable& gates)
       gate.allowance.keep_note(now, *note);
     }
   }
-  handover_.reset();
-  return true;
+  return std::exchange(handover_, std::nullopt)->format() == kFormat ? Gain::kLease : Gain::kTable;
 }
 
 }  // namespace tidegate

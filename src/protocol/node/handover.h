@@ -30,9 +30,15 @@ class Inheritance {
   // It was written at least `age` ago. One that is damaged or too old is ignored.
   void receive(Instant now, const std::string& handover, Duration age);
 
-  // Puts its debts on the gates, if the table is no older than the last process's. Returns true that once,
-  // and the server may then ask for a lease.
-  [[nodiscard]] bool try_take_up(Instant now, TableInForce table, GateTable& gates);
+  enum class Gain : std::uint8_t {
+    kNone,
+    kTable,  // It is as new as any that the server was ever counted as having.
+    kLease,  // That too, and the server may ask for a lease.
+  };
+
+  // Puts its debts on the gates, if the table is no older than the last process's. It gains anything only
+  // once.
+  [[nodiscard]] Gain take_up(Instant now, TableInForce table, GateTable& gates);
 
  private:
   std::optional<wire::Handover> handover_;

@@ -176,12 +176,15 @@ class ServerNode::Parts {
     estate->version.store(applied_version, std::memory_order_release);
     estate->can_hand_over.store(!leaving && applied_version != 0 && lease.can_be_cut_short(now),
                                 std::memory_order_release);
+    estate->may_pledge.store(applied_version != 0 && lease.may_pledge(now), std::memory_order_release);
     estate->noted_at.store(now, std::memory_order_release);
   }
 
   void take_up_inheritance(Instant now) {
-    if (lease.terms().lease == 0 && inheritance.try_take_up(now, table_in_force(), policer.gates()))
-      lease.end_start_wait(now);
+    if (lease.terms().lease != 0) return;
+    const Inheritance::Gain gain = inheritance.take_up(now, table_in_force(), policer.gates());
+    if (gain == Inheritance::Gain::kLease) lease.end_start_wait(now);
+    if (gain != Inheritance::Gain::kNone && options.estate != nullptr) lease.inherit_right_to_pledge(now);
   }
 
   [[nodiscard]] Instant lease_deadline() const { return has_handed_over ? kNever : lease.next_deadline(); }

@@ -206,7 +206,7 @@ void ServerHost::inherit(const store::TakenHandover& handover) {
 void ServerHost::inherit(const Will& will) {
   const Instant now = local_now();
   if (will.override.mode != OverrideMode::kNone) node_->set_override(now, will.override);
-  if (will.handover) node_->inherit(now, *will.handover, 0s);
+  if (const auto& word = will.handover ? will.handover : will.table_word) node_->inherit(now, *word, 0s);
 }
 
 // Without the mark, a crash would leave no gap in the bills. The full wait is time enough to tell others.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "lease/outage/outage_record.h"
@@ -17,6 +18,7 @@ namespace tidegate::lease {
 // - A proof of N - K pledges from others. If K + 1 servers had a version, one of those others did.
 // - The version in its OutageRecord, together with a peer's word that the same outage still lasts. Without
 //   that word, the record could be from an earlier outage, and the server have run on another machine since.
+// - The version of a process on this machine that could pledge until a moment ago.
 class PledgeGate {
  public:
   PledgeGate(Instant now, ServerContext& context, ServerDisk& disk)
@@ -27,6 +29,8 @@ class PledgeGate {
 
   // The server has every change that was saved before `current_as_of`. `has_proof` is of N - K pledges, now.
   void update(Instant now, Instant current_as_of, bool has_proof);
+
+  void open(Instant now) { pledges_from_ = std::min(pledges_from_, now); }
 
   // What showed a version to be new enough says nothing of another region's.
   void start_over() {

@@ -88,6 +88,10 @@ class LeaseClient {
   // For that next process.
   void end_start_wait(Instant now) { renewer_.end_start_wait(now); }
 
+  // See PledgeGate. It still waits for the last process's promises to end.
+  [[nodiscard]] bool may_pledge(Instant now) const { return now >= pledge_gate_.pledges_from(); }
+  void inherit_right_to_pledge(Instant now) { pledge_gate_.open(now); }
+
   // Whether every owner in the LeaseTerms has heard what this server holds.
   void set_greeted(Instant now, bool greeted);
 

@@ -28,7 +28,7 @@ struct Header {
     kGoAhead,    // ...and that has ended.
     kEstate,     // In answer to one of its own kind, it has the Belongings.
     kStandsBy,   // The successor is a standby, and makes way for any other...
-    kIsReady,    // ...and now has its table.
+    kIsReady,    // ...and has its table. It says so again and again.
     kWake,
   };
 

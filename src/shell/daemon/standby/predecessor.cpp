@@ -17,6 +17,7 @@ namespace tidegate::standby {
 namespace {
 
 constexpr Duration kLeasePatience = 5s;
+constexpr Duration kReadyGap = 500ms;
 constexpr Duration kExitPoll = 20ms;
 
 // A thread that is killed on another processor is interrupted long before this, if that processor runs at
@@ -47,9 +48,8 @@ const char* fate_of(ThreadState state) {
 
 Predecessor::Predecessor(const std::filesystem::path& directory, const Service& service)
     : service_(service), directory_(directory), line_(call_line(directory)) {
-  if (!service.is_standby()) return;
-  write(line_, {.kind = Header::kStandsBy});
-  write(line_, {.kind = Header::kEstate});  // The old process may die while this one loads its programs.
+  if (service.is_standby()) write(line_, {.kind = Header::kStandsBy});
+  write(line_, {.kind = Header::kEstate});  // The old process may fail while this one loads its programs.
 }
 
 bool Predecessor::has_hung_up() const {
@@ -104,7 +104,6 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
   if (!service_.is_standby()) spdlog::info("it is running already: loading the table, to take over");
   // The answers come before any of the table.
   write(line_, {.kind = Header::kKeyProof}, seal_frame(host.keys(), entry.id, entry.id, {}));
-  if (!service_.is_standby()) write(line_, {.kind = Header::kEstate});
   bool has_read = false;
   const auto read = [&] {
     has_read = false;
@@ -117,6 +116,7 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
 
   bool is_ready = false;
   bool has_ended = false;
+  Instant next_word = kLongAgo;
   while (!has_ended && refusal_.ok() && node.failure().ok() && (has_asked_ || !process.stop_requested())) {
     host.loop().run_once(std::min(node.next_deadline(), local_now() + Vigil::kLookGap));
     const Instant now = local_now();
@@ -137,7 +137,11 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
       continue;
     if (!is_ready && estate_ && plane.find_earlier(estate_->data_plane)) {
       std::ignore = read_will_from(plane);  // So that its memory is mapped when time counts.
-      is_ready = !service_.is_standby() || write(line_, {.kind = Header::kIsReady});
+      is_ready = true;
+    }
+    if (is_ready && service_.is_standby() && now >= next_word) {
+      write(line_, {.kind = Header::kIsReady});
+      next_word = now + kReadyGap;
     }
     if (!service_.is_standby()) refusal_.Update(ask_to_stop(file, entry, node.region(), is_ready));
   }

@@ -19,6 +19,8 @@ namespace {
 constexpr int kBufferBytes = 16 << 20;  // The feed asks again for what does not fit.
 constexpr Duration kFirstStandbyGap = 1s;
 constexpr Duration kLongestStandbyGap = 1min;
+constexpr Duration kStandbyPatience = 3s;
+constexpr Duration kLongestCountedTurn = 20ms;  // Its standby may have shared a longer stall.
 constexpr Duration kStallMemory = 10min;
 
 // For its usage to be on the disk up to its last sample, which takes a new process two samples.
@@ -48,7 +50,13 @@ absl::Status SuccessorPort::open(const std::filesystem::path& directory) {
 
 void SuccessorPort::turn(const Process& process, const Service& service) {
   ++estate_->turns;
-  if (estate_->stalls != 0 && local_now() >= opened_at_ + kStallMemory) estate_->stalls = 0;
+  const Instant now = local_now();
+  if (estate_->stalls != 0 && now >= opened_at_ + kStallMemory) estate_->stalls = 0;
+  const Duration watched = std::min(now - std::exchange(turned_at_, now), kLongestCountedTurn);
+  if (standbys_silence_ && (*standbys_silence_ += watched) >= kStandbyPatience) {
+    spdlog::warn("its standby stands still: starting another");
+    hang_up();
+  }
   const bool has_heir = successor_ && !is_standby_;
   if (!has_heir && service.is_abandoned()) host_.withdraw();
   if (host_.is_stopping()) stop_in_order();
@@ -62,6 +70,8 @@ void SuccessorPort::turn(const Process& process, const Service& service) {
 
 bool SuccessorPort::take_want_of_standby() {
   if (successor_ || local_now() < next_standby_) return false;
+  if (standby_gap_ > kFirstStandbyGap)
+    spdlog::warn("it has no standby: they fail, or the main process has gone");
   standby_gap_ = std::clamp(2 * standby_gap_, kFirstStandbyGap, kLongestStandbyGap);
   next_standby_ = local_now() + standby_gap_;
   return true;
@@ -100,6 +110,7 @@ void SuccessorPort::hang_up() {
   if (const pid_t standby = process_at(successor_); std::exchange(is_standby_, false) && standby > 0)
     kill(standby, SIGKILL);
   host_.show_standby(0);
+  standbys_silence_.reset();
   host_.loop().forget(successor_);
   successor_ = Fd();
 }
@@ -130,6 +141,7 @@ void SuccessorPort::take(const Message& message) {
   } else if (kind == Header::kStandsBy) {
     is_standby_ = true;
   } else if (kind == Header::kIsReady) {
+    if (std::exchange(standbys_silence_, 0s)) return;
     spdlog::info("process {} serves, and process {} stands by", getpid(), process_at(successor_));
     host_.show_standby(process_at(successor_));
     standby_gap_ = {};

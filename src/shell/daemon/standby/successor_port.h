@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "daemon/process.h"
 #include "daemon/server_host.h"
@@ -57,6 +58,8 @@ class SuccessorPort {
   Instant asked_at_ = kNever;
   bool may_end_at_once_ = false;
   Instant opened_at_;
+  Instant turned_at_;
+  std::optional<Duration> standbys_silence_;  // Once it has been ready.
   Instant next_standby_ = kNever;
   Duration standby_gap_{};
 };

@@ -49,9 +49,10 @@ std::optional<ThreadState> Vigil::look(Instant now, const Signs& signs,
   silence_ += watched;
   const unsigned caution =
       1U << (signs.can_hand_over ? std::min(signs.stalls, kMostDoublings) : kMostDoublings);
+  const bool stands_still = (state == ThreadState::kStopped && in_state_ >= kStoppedPatience) ||
+                            (state == ThreadState::kBlocked && in_state_ >= caution * kBlockedPatience);
   const bool is_time = state == ThreadState::kDying || silence_ >= caution * kSilentPatience ||
-                       (state == ThreadState::kStopped && in_state_ >= kStoppedPatience) ||
-                       (state == ThreadState::kBlocked && in_state_ >= caution * kBlockedPatience);
+                       (stands_still && signs.can_hand_over);
   return is_time ? std::optional(state) : std::nullopt;
 }
 
