@@ -28,6 +28,7 @@ class TwoTokens : public testing::Test {
 
   std::vector<Instant> deadlines() {
     std::vector<Instant> times;
+    times.reserve(released.size());
     for (const Decision& decision : released)
       times.push_back(worker.send_deadline(no_reminders, worker.leave_by(decision.ticket)));
     return times;

@@ -140,7 +140,7 @@ class Program {
 ShedKey ShedKey::of(std::span<const std::byte> datagram, Direction direction) {
   const std::span ip = datagram.subspan(inner_offset(datagram));
   std::uint32_t hash = word_at(datagram, kNetworkAt) >> 8U;
-  for (auto [at, end] = place_of(ip[0] >> 4U == std::byte{6}, direction); at < end; at += 4)
+  for (auto [at, end] = place_of((ip[0] >> 4U) == std::byte{6}, direction); at < end; at += 4)
     hash = hash * kMultiplier + word_at(ip, at);
   return {direction, hash};
 }
