@@ -50,7 +50,7 @@ def read_result(report):
                   costs["leases_lost"], report["harness"]["startup_seconds"],
                   8e-6 * packets["received_bytes"] / seconds, cpu / seconds / CORES,
                   costs["server_cpu_seconds"] / seconds / report["servers"],
-                  max(report["shortfall_detail"]["by_second"][EASED_AT + 1:], default=0))
+                  max(report["shortfall_detail"]["by_second"][EASED_AT + 1:int(seconds)], default=0))
 
 
 def regressions(old, new):
