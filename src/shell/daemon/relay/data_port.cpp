@@ -97,7 +97,7 @@ void DataPort::admit(Instant now) {
     batch.datagrams[i].leave_by = worker_.leave_by();
     if (passes(decisions_[i].verdict)) pass(batch.datagrams[i], batch.headers[i], decisions_[i].verdict);
     if (decisions_[i].verdict == Verdict::kHold)
-      hold(now, decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
+      hold(decisions_[i].ticket, batch.datagrams[i], batch.headers[i]);
   }
 }
 
@@ -198,9 +198,9 @@ void DataPort::pass(Datagram datagram, const PacketHeader& header, Verdict verdi
   outgoing_.add(datagram, header);
 }
 
-void DataPort::hold(Instant now, Ticket ticket, const Datagram& datagram, const PacketHeader& header) {
+void DataPort::hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header) {
   if (ticket >= held_.size()) held_.resize(ticket + 1);
-  held_[ticket] = {.onward = datagram.onward, .header = header, .came_at = now - header.unread_ms * 1ms};
+  held_[ticket] = {.onward = datagram.onward, .header = header};
   if (held_bytes_ + datagram.bytes.size() > kMaxHeldBytes) return;
   held_[ticket].bytes.assign(datagram.bytes.begin(), datagram.bytes.end());
   held_bytes_ += datagram.bytes.size();
@@ -217,12 +217,7 @@ void DataPort::release(Instant now) {
   for (const Decision& decision : released_) {
     Copy copy = std::exchange(held_[decision.ticket], {});
     held_bytes_ -= copy.bytes.size();
-    if (!passes(decision.verdict)) {
-      if (now - copy.came_at < tuning::kLongestHold - tuning::kTimerSlack) continue;
-      reader_.note_timeout(now);
-      if (shedder_.is_active()) shedder_.count_timeout();
-      continue;
-    }
+    if (!passes(decision.verdict)) continue;
     if (copy.bytes.empty()) {
       worker_.count_unsent(copy.header);
       counters_.cancelled.add(1);

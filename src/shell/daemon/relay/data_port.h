@@ -44,7 +44,6 @@ class DataPort {
     std::vector<std::byte> bytes;  // Empty if there was no room to keep the packet.
     Onward onward;
     PacketHeader header;
-    Instant came_at;
   };
 
   Instant read();  // Returns the time afterwards, as does send().
@@ -57,7 +56,7 @@ class DataPort {
   void drop_undeliverable(Instant now);
   void drop_too_big(Instant now, const Datagram& datagram, const PacketHeader& header);
   void pass(Datagram datagram, const PacketHeader& header, Verdict verdict);
-  void hold(Instant now, Ticket ticket, const Datagram& datagram, const PacketHeader& header);
+  void hold(Ticket ticket, const Datagram& datagram, const PacketHeader& header);
   void release(Instant now);
   Instant send(Instant now);
   std::size_t send_in_one_call(std::span<const Datagram> datagrams);

@@ -30,9 +30,6 @@ class DataReader {
   [[nodiscard]] Shedder::Socket socket_state() const;
   void set_rules(std::span<const ShedRule> rules);  // On any one thread at a time.
 
-  // A packet has been held for as long as it may, in vain.
-  void note_timeout(Instant now) { backlog_.note_oldest(now, SocketBacklog::kLateAge); }
-
   // No datagram was waiting at that time.
   void note_empty(Instant time) { empty_at_ = time; }
 

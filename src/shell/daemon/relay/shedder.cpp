@@ -85,7 +85,7 @@ bool Shedder::review(Instant now, const Socket& socket) {
   follow_budget(now, span, socket, offered);
   socket_ = socket;
   read_up_to_ = now - socket.age;
-  read_ = shed_ = timeouts_ = samples_ = filtered_ = 0;
+  read_ = shed_ = samples_ = filtered_ = 0;
 
   const std::vector<ShedRule> last = std::exchange(rules_, choose_rules(now, offered));
   for (const ShedRule& rule : rules_)
@@ -99,14 +99,11 @@ bool Shedder::review(Instant now, const Socket& socket) {
 // Only a thread that is behind shows what it can carry. Until it first is, there is no budget.
 void Shedder::follow_budget(Instant now, Duration span, const Socket& socket, double offered) {
   const double carried = (read_ - (1 - kCostOfReading) * shed_) / to_seconds(span);
-  const bool is_crowded = socket.is_late && socket.core_wait - socket_.core_wait > span / 2;
-  // On a full machine, the time that goes into packets which get no token is the time that their owners lack.
-  const double wasted = is_crowded ? timeouts_ / std::max(1.0, read_) : 0;
-  if (socket.is_behind || wasted > 1 - kLateStep) {
-    const double spare = 1 - std::min(0.5, to_seconds(socket.age) / to_seconds(kCatchUpTime) + wasted / 2);
+  if (socket.is_behind) {
+    const double spare = 1 - std::min(0.5, to_seconds(socket.age) / to_seconds(kCatchUpTime));
     budget_ = std::max(spare * carried, budget_ / 2);
     growth_ = kFirstGrowth;
-  } else if (is_crowded) {
+  } else if (socket.is_late && socket.core_wait - socket_.core_wait > span / 2) {
     // Others may be what fills the machine, so this takes only from full caps, and leaves them a part.
     double least = offered;
     for (const auto& [key, source] : sources_)

@@ -48,7 +48,6 @@ class Shedder {
   // no longer says so.
   [[nodiscard]] bool note(Instant now, Duration age, const std::optional<Sample>& sample);
   void count_unjudged(std::size_t packets) { shed_ += static_cast<double>(packets); }
-  void count_timeout() { ++timeouts_; }
 
   // Returns whether the rules have changed. It then waits to hear since when the kernel has had them.
   [[nodiscard]] bool review(Instant now, const Socket& socket);
@@ -82,7 +81,6 @@ class Shedder {
   Socket socket_;
   double read_ = 0;
   double shed_ = 0;
-  double timeouts_ = 0;
   double samples_ = 0;
   double filtered_ = 0;  // Beside those, by their weights.
 };
