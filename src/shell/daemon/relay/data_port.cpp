@@ -86,7 +86,7 @@ Instant DataPort::read() {
 void DataPort::admit(Instant now) {
   reader_.hand_in(counters_);
   pass_discovery(now);
-  if (reader_.backlog().is_behind() || reader_.backlog().is_late(now) || shedder_.is_active()) shed(now);
+  if (reader_.backlog().is_behind() || shedder_.is_active()) shed(now);
   PacketBatch& batch = reader_.packets();
   choose_hops(batch);
   drop_undeliverable(now);

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <fstream>
 #include <utility>
 
 #include "absl/hash/hash.h"
@@ -35,14 +34,6 @@ constexpr std::size_t kSegmentBytes =
 std::uint16_t unread_ms(Duration age, Duration since_empty) {
   if (age < 0s || age > since_empty + tuning::kTimerSlack) return 0;
   return static_cast<std::uint16_t>(std::min<Duration::rep>(age / 1ms, UINT16_MAX));
-}
-
-// Of this thread, ever. A pause, or a host that takes the core away, does not count. 0 without /proc.
-Duration time_waiting_for_cores() {
-  Duration::rep running = 0;
-  Duration::rep waiting = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> running >> waiting;
-  return Duration{waiting};
 }
 
 }  // namespace
@@ -80,8 +71,7 @@ Duration DataReader::newest_age() const {
 }
 
 Shedder::Socket DataReader::socket_state() const {
-  return {backlog_.is_behind(), backlog_age(), datagrams_overflowed(socket_.inlet),
-          backlog_.is_late(local_now()), time_waiting_for_cores()};
+  return {backlog_.is_behind(), backlog_age(), datagrams_overflowed(socket_.inlet)};
 }
 
 // Rules that cannot be replaced would go on dropping what no longer needs it.
@@ -94,8 +84,6 @@ void DataReader::set_rules(std::span<const ShedRule> rules) {
 
 void DataReader::follow_backlog() {
   backlog_age_ = was_full_ ? newest_age() : 0ms;
-  if (!packets_.headers.empty() && packets_.headers.front().unread_ms > 0)
-    backlog_.note_oldest(local_now(), packets_.headers.front().unread_ms * 1ms);
   const std::size_t limit = backlog_.limit();
   was_full_ ? backlog_.note_read(local_now(), newest_age(), receive_buffer_of(socket_.inlet).used, capacity_)
             : backlog_.note_empty();

@@ -17,10 +17,6 @@ constexpr Duration kCatchUpTime = 500ms;  // For a backlog.
 constexpr double kFirstGrowth = 0.04;     // It doubles in each period, which makes up for a stall.
 constexpr double kCostOfReading = 0.4;    // As a part of that of forwarding.
 
-// A late thread on a full machine reads this part of what it did, until its full caps have lost the second.
-constexpr double kLateStep = 0.85;
-constexpr double kYieldedPart = 0.75;
-
 // Of what an even loss would leave them.
 constexpr double kSuspectsPart = 0.25;
 
@@ -82,7 +78,7 @@ bool Shedder::review(Instant now, const Socket& socket) {
   const double offered = samples_ / to_seconds(now - socket.age - samples_from()) +
                          (socket.drops - socket_.drops) / to_seconds(span);
   follow_sources(now, span, offered);
-  follow_budget(now, span, socket, offered);
+  follow_budget(span, socket);
   socket_ = socket;
   read_up_to_ = now - socket.age;
   read_ = shed_ = samples_ = filtered_ = 0;
@@ -90,27 +86,19 @@ bool Shedder::review(Instant now, const Socket& socket) {
   const std::vector<ShedRule> last = std::exchange(rules_, choose_rules(now, offered));
   for (const ShedRule& rule : rules_)
     sources_[rule.key].weight = static_cast<double>(ShedRule::kAll) / rule.kept;
-  if (socket.is_behind || socket.is_late || !rules_.empty()) needed_at_ = now;
+  if (socket.is_behind || !rules_.empty()) needed_at_ = now;
   if (now > needed_at_ + kMemory) *this = {};
   if (rules_ != last) rules_since_ = kNever;
   return rules_ != last;
 }
 
 // Only a thread that is behind shows what it can carry. Until it first is, there is no budget.
-void Shedder::follow_budget(Instant now, Duration span, const Socket& socket, double offered) {
-  const double carried = (read_ - (1 - kCostOfReading) * shed_) / to_seconds(span);
+void Shedder::follow_budget(Duration span, const Socket& socket) {
   if (socket.is_behind) {
+    const double carried = (read_ - (1 - kCostOfReading) * shed_) / to_seconds(span);
     const double spare = 1 - std::min(0.5, to_seconds(socket.age) / to_seconds(kCatchUpTime));
     budget_ = std::max(spare * carried, budget_ / 2);
     growth_ = kFirstGrowth;
-  } else if (socket.is_late && socket.core_wait - socket_.core_wait > span / 2) {
-    // Others may be what fills the machine, so this takes only from full caps, and leaves them a part.
-    double least = offered;
-    for (const auto& [key, source] : sources_)
-      least -= now < source.full_until ? kYieldedPart * source.rate : 0;
-    growth_ = kFirstGrowth;
-    if (budget_ > 0) least = std::min(least, (1 + growth_) * budget_);
-    budget_ = std::max(least, kLateStep * carried);
   } else {
     budget_ *= 1 + std::exchange(growth_, std::min(1.0, 2 * growth_));
   }

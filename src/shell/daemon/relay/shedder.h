@@ -33,8 +33,6 @@ class Shedder {
     bool is_behind = false;   // See SocketBacklog.
     Duration age{};           // Of the last packet that was read.
     std::uint32_t drops = 0;  // Ever, by the rules or for lack of room.
-    bool is_late = false;
-    Duration core_wait{};  // Of its thread, ever.
   };
 
   // Whether it wants to be told of packets, and reviewed.
@@ -65,7 +63,7 @@ class Shedder {
 
   // A packet shows its source's rate only if it has come through the present rules.
   [[nodiscard]] Instant samples_from() const { return std::max(read_up_to_, rules_since_); }
-  void follow_budget(Instant now, Duration span, const Socket& socket, double offered);
+  void follow_budget(Duration span, const Socket& socket);
   void follow_sources(Instant now, Duration span, double offered);
   [[nodiscard]] std::vector<ShedRule> choose_rules(Instant now, double offered) const;
 

@@ -1,7 +1,6 @@
 #include "daemon/relay/socket_backlog.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidegate {
 
@@ -12,18 +11,6 @@ void SocketBacklog::note_read(Instant now, Duration age, std::size_t bytes, std:
   if (!is_behind_ || (age <= kLongestAge && limit_ == SIZE_MAX) || now < limited_until_) return;
   limit_ = bytes * ((kShedAge + kLongestAge) / 2ms) / std::max<Duration::rep>(1, age / 1ms);
   limited_until_ = now + std::max(age, kShedAge);  // Until then it reads what came before.
-}
-
-void SocketBacklog::note_empty() {
-  since_ = kNever;
-  is_behind_ = is_filling_ = false;
-  limit_ = SIZE_MAX;
-  limited_until_ = kLongAgo;
-}
-
-void SocketBacklog::note_oldest(Instant now, Duration age) {
-  if (age < kLateAge) return;
-  if (now - age > std::exchange(late_at_, now) + kPatience) late_since_ = now;
 }
 
 }  // namespace tidegate

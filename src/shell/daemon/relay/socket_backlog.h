@@ -20,21 +20,10 @@ class SocketBacklog {
   static constexpr Duration kShedAge = 60ms;
   static constexpr Duration kLongestAge = 120ms;
 
-  // Two such waits make a round trip too long for tokens.
-  static constexpr Duration kLateAge = 40ms;
-
   // The thread has read packets, of which the newest had waited for `age`. It has left `bytes` in the socket,
   // as the kernel counts them, of `capacity`.
   void note_read(Instant now, Duration age, std::size_t bytes, std::size_t capacity);
-  void note_empty();
-
-  // The oldest packet of a read, whether or not that emptied the socket.
-  void note_oldest(Instant now, Duration age);
-
-  // A thread with few packets reads all of them whenever it has a core, but on a full machine that is seldom.
-  [[nodiscard]] bool is_late(Instant now) const {
-    return now < late_at_ + kPatience && late_at_ >= late_since_ + 2 * kPatience;
-  }
+  void note_empty() { *this = {}; }
 
   [[nodiscard]] bool is_behind() const { return is_behind_; }
 
@@ -45,8 +34,6 @@ class SocketBacklog {
   [[nodiscard]] std::size_t limit() const { return limit_; }
 
  private:
-  Instant late_since_ = kLongAgo;
-  Instant late_at_ = kLongAgo;
   Instant since_ = kNever;
   bool is_behind_ = false;
   bool is_filling_ = false;  // At high rates the socket overflows before its packets are old.
