@@ -95,25 +95,12 @@ TEST_F(RealSliceThreads, ShareACapWhileShardsMoveAndOwnersChange) {
   EXPECT_EQ(at_trunk, 0);
 }
 
-// Only a process with privileges could raise them.
-TEST_F(RealSliceThreads, AllButOneKeepTheirPriority) {
-  threads->follow_roster(96);
-  ASSERT_TRUE(moves_the_cap_to(0));
-  int changed = 0;
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    if (getpriority(PRIO_PROCESS, std::stoi(task.path().filename())) != getpriority(PRIO_PROCESS, 0))
-      ++changed;
-  }
-  EXPECT_LE(changed, 1);
-}
-
-TEST_F(RealSliceThreads, GoAheadOfALargeFleet) {
+TEST_F(RealSliceThreads, GoAheadOfServers) {
   bool may_raise = false;
-  std::jthread([&] { may_raise = setpriority(PRIO_PROCESS, 0, -5) == 0; }).join();
+  std::jthread([&] { may_raise = setpriority(PRIO_PROCESS, 0, -10) == 0; }).join();
   if (!may_raise) GTEST_SKIP() << "it takes privileges";
-  threads->follow_roster(700);
   const auto is_raised = [](const std::filesystem::directory_entry& task) {
-    return getpriority(PRIO_PROCESS, std::stoi(task.path().filename())) <= -5;
+    return getpriority(PRIO_PROCESS, std::stoi(task.path().filename())) <= -10;
   };
   EXPECT_TRUE(run_until([&] {
     return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/task"), is_raised) >=

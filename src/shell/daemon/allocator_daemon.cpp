@@ -238,7 +238,6 @@ void AllocatorDaemon::remember_progress() {
 void AllocatorDaemon::review(Instant now) {
   next_review_ = now + kReviewInterval;
   remember_progress();
-  slice_threads_->follow_roster(node_->region().servers.size());
   const consensus::ReplicaStatus status = node_->replica().status();
   std::string condition = fmt::format("{} in term {}{}{}", status.phase, status.term,
                                       status.problem.empty() ? "" : ": ", status.problem);

@@ -15,15 +15,10 @@
 namespace tidegate {
 namespace {
 
-// Every thin flow waits on the receiving thread. It comes after the node's own, on which every lease waits.
-// The others keep the priority that the process was started with. Late servers make more work for them, so if
-// all eight went ahead of servers on the same machine, they would keep those late.
-constexpr int kReceiversNiceness = -10;
-
-// But hundreds of servers on the same machine wake together, and their frame gap bounds what they send. See
-// journal/bugs/slice-threads-wait-behind-a-large-fleet.md.
-constexpr std::size_t kLargeFleet = 256;
-constexpr int kNicenessInLargeFleet = -5;
+// Every thin flow waits on these threads. Behind servers on the same machine they would get too little time
+// for their asks, and those servers would hold packets in vain. They come after the node's own thread, on
+// which every lease waits. See journal/no-cliff.md.
+constexpr int kNiceness = -10;
 
 }  // namespace
 
@@ -51,11 +46,6 @@ class SliceThreads::Thread {
     loop_.post([] {});
   }
 
-  void raise_to(int niceness) {
-    loop_.post(
-        [niceness] { setpriority(PRIO_PROCESS, 0, std::min(niceness, getpriority(PRIO_PROCESS, 0))); });
-  }
-
   [[nodiscard]] Outbox& outbox() const { return *transport_; }
 
   [[nodiscard]] Duration time_used() const {
@@ -77,7 +67,7 @@ class SliceThreads::Thread {
 
   void run(SliceThreadId id, const std::stop_token& stop) {
     // On Linux this raises the thread alone, if the process may.
-    if (id == kReceivingThread) setpriority(PRIO_PROCESS, 0, kReceiversNiceness);
+    setpriority(PRIO_PROCESS, 0, kNiceness);
     SlicePacer pacer(id);
     for (SlicePacer::Pause pause; !stop.stop_requested();) {
       const Instant start = loop_.run_once(pause.latest_end);
@@ -127,11 +117,6 @@ TransportCounters SliceThreads::counters() const {
   TransportCounters sum;
   for (const auto& thread : threads_) sum += thread->counters();
   return sum;
-}
-
-void SliceThreads::follow_roster(std::size_t servers) {
-  if (servers < kLargeFleet || std::exchange(are_raised_, true)) return;
-  for (const auto& thread : threads_) thread->raise_to(kNicenessInLargeFleet);
 }
 
 SliceThreadId SliceThreads::thread_count() const { return static_cast<SliceThreadId>(threads_.size()); }

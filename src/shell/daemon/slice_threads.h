@@ -23,9 +23,6 @@ class SliceThreads final : private SliceHost {
 
   [[nodiscard]] TransportCounters counters() const;
 
-  // Raises the threads' priority once the roster is large, if the process may.
-  void follow_roster(std::size_t servers);
-
  private:
   class Thread;
 
@@ -37,7 +34,6 @@ class SliceThreads final : private SliceHost {
 
   Transport& trunk_;
   std::vector<std::unique_ptr<Thread>> threads_;
-  bool are_raised_ = false;
 };
 
 }  // namespace tidegate
