@@ -166,7 +166,7 @@ absl::Status run(RegionFile& file, RegionFile::Server& entry, Supervisor* superv
     if (!has_outlasted) return absl::OkStatus();
   }
   {
-    TIDEGATE_TRY(predecessor.start(file, entry.id, host, process.faults()));
+    TIDEGATE_TRY(predecessor.start(file, host, process.faults()));
     if (handover) host.inherit(*handover);
     estate->stalls = predecessor.stalls();
     standby::SuccessorPort successor_port(entry, host, estate, successor);

@@ -104,13 +104,13 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
   if (!service_.is_standby()) spdlog::info("it is running already: loading the table, to take over");
   // The answers come before any of the table.
   write(line_, {.kind = Header::kKeyProof}, seal_frame(host.keys(), entry.id, entry.id, {}));
-  bool has_read = false;
   const auto read = [&] {
-    has_read = false;
+    bool has_read = false;
     is_there_ = read_one(line_, [&](Message& message) {
       has_read = true;
       take(message, file, entry, host);
     });
+    return has_read;
   };
   host.loop().watch(line_, EventLoop::Lane::kUrgent, read);
 
@@ -153,7 +153,9 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
     estate_ = {};
     belongings_.clear();
   }
-  for (has_read = is_there_; has_read;) read();  // It has passed on every change that it had applied.
+  // It has passed on every change that it had applied.
+  while (is_there_ && read()) {
+  }
   return true;
 }
 
@@ -228,7 +230,7 @@ Will Predecessor::read_will_from(DataPlane& plane) const {
   return read_will(its_now(), estate_->estate, std::bind_front(&DataPlane::earlier_bucket, &plane));
 }
 
-absl::Status Predecessor::start(const RegionFile& file, NodeId self, ServerHost& host, const Faults* faults) {
+absl::Status Predecessor::start(const RegionFile& file, ServerHost& host, const Faults* faults) {
   if (!estate_) return host.start(file, faults);
   const Estate& estate = estate_->estate;
   const bool has_handover =

@@ -36,8 +36,7 @@ class Predecessor final : public Outbox {
                                              ServerHost& host, Process& process, DataPlane& plane);
 
   // Starts the host, on the last process's sockets if that has left them. It need not have been running.
-  [[nodiscard]] absl::Status start(const RegionFile& file, NodeId self, ServerHost& host,
-                                   const Faults* faults);
+  [[nodiscard]] absl::Status start(const RegionFile& file, ServerHost& host, const Faults* faults);
 
   // Call it just before this process forwards, since what the last one has paid for flows until then. The
   // result waits for its disk and its last usage, and must end before the host and the plane.

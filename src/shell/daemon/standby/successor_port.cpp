@@ -53,7 +53,8 @@ void SuccessorPort::turn(const Process& process, const Service& service) {
   const Instant now = local_now();
   if (estate_->stalls != 0 && now >= opened_at_ + kStallMemory) estate_->stalls = 0;
   const Duration watched = std::min(now - std::exchange(turned_at_, now), kLongestCountedTurn);
-  if (standbys_silence_ && (*standbys_silence_ += watched) >= kStandbyPatience) {
+  if (standbys_silence_) *standbys_silence_ += watched;
+  if (standbys_silence_ >= kStandbyPatience) {
     spdlog::warn("its standby stands still: starting another");
     hang_up();
   }
