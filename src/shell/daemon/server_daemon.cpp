@@ -14,6 +14,7 @@
 #include "daemon/relay/overflow_watch.h"
 #include "daemon/relay/own_links.h"
 #include "daemon/server_host.h"
+#include "lease/timing.h"
 #include "net/clock.h"
 #include "net/signals.h"
 #include "session/shard_agent.h"
@@ -65,9 +66,14 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLi
       port.note_oversleep(now - rested);
     }
     const Instant alarm = watched || due <= now ? due : next_read;
-    woke = host.loop().run_once(alarm);
+    const Instant last_woke = std::exchange(woke, host.loop().run_once(alarm));
     if (now < alarm && alarm <= woke) port.note_oversleep(woke - alarm);
     host.monitor().before_packets(local_now(), host.node());
+    // After a long wait for a core, the heartbeat must not wait for a backlog of packets too.
+    if (woke - lease::kHurriedGap > std::max(due, last_woke)) {
+      host.drive();
+      host.flush();
+    }
     std::exchange(readable, false) || !watched ? port.serve() : port.note_empty(now);
     // A thread mostly loses its core among its packets. It must not then act on the lack of answers that have
     // come.
