@@ -109,6 +109,15 @@ class Wire(unittest.TestCase):
             self.assertIn(arrival.frame, [frame(upload(number, tos=tos)) for tos in (ECT, CE)])
         self.expect_bill(1250 * sum(map(len, down)), 1250 * sum(map(len, up)))
 
+    def test_a_flood_that_allows_ecn_is_marked_in_ipv4_and_ipv6_and_still_capped(self):
+        self.start("--cap 10Mbps")
+        offer([(self.customer[0], frame(upload(number, tos=ECT))) for number in range(6000)], 1500)
+        arrivals = self.internet[0].collect()
+        self.assertLessEqual(fullest_second(arrivals), 1010)
+        numbers = {int.from_bytes(arrival.frame[-4:], "big"): arrival.frame for arrival in arrivals}
+        self.assertEqual({number % 2 for number, each in numbers.items()
+                          if each == frame(upload(number, tos=CE))}, {0, 1})
+
     def test_the_cap_holds_while_one_server_freezes_and_wakes_and_the_other_is_killed(self):
         def faults():
             for node, what in (("s0", signal.SIGSTOP), ("s0", signal.SIGCONT), ("s1", signal.SIGKILL)):
