@@ -640,3 +640,9 @@ The author of [late-nodes](late-nodes.md) made these changes.
 | The rig of `tests/network`, and `test_attach_region.py` | Servers have `"standby": false`, but in `test_attach_standby.py` and beside the last release | They kill or pause the one process, to see what the kernel does without it |
 | `test_tells_systemd_of_its_process_*` | It skips the watchdog's notices | They now come first |
 | The second checker's `kill` and `pause` of a router, and the demo's | They reach all of its processes | They stand for the machine |
+
+## The wire server
+
+`test_dpdk.py` went with the example. `test_wire.py` has its checks with the same limits: unchanged packets, counted bad
+ones, one cap over two servers and two threads, each flow's order, and ECN marks in both families. It adds the bill. It no longer has
+a relay share the cap. A second reader noticed that the marks had been left out at first.
