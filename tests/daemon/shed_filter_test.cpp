@@ -61,7 +61,7 @@ TEST_F(ShedFilter, TellsApartEndsAddressesAndNetworksBehindAnyTags) {
   }
 }
 
-TEST_F(ShedFilter, KeepsItsPartByTheLastOfTheMostRulesAndCountsTheRestAsOverflow) {
+TEST_F(ShedFilter, KeepsItsPartByTheLastOfTheMostRulesAndCallsNoneOfTheRestMalformed) {
   OverflowWatch watch(sockets_);
   PacketCounters counters;
   watch.hand_in(counters);
@@ -75,7 +75,7 @@ TEST_F(ShedFilter, KeepsItsPartByTheLastOfTheMostRulesAndCountsTheRestAsOverflow
   reader_.set_rules({});
   EXPECT_EQ(arrivals_of(bytes, 100), 100);
   watch.hand_in(counters);
-  EXPECT_EQ(counters.overflowed.get(), 2000 - arrivals);
+  EXPECT_EQ(counters.cancelled.get() + counters.overflowed.get(), 2000 - arrivals);
   EXPECT_EQ(counters.malformed.get(), 0);
 }
 

@@ -21,13 +21,14 @@ class SheddingThread : public testing::Test {
     double load = 0;  // On its cap, which its owner finds full only if enough is read.
     int sent = 0;
     int forwarded = 0;
+    double counted = 0;  // By the weights of those.
     double read_lately = 0;
   };
 
   void add(int count, double rate, double load) { flows_.insert(flows_.end(), count, {rate, load}); }
 
   void play(Duration span) {
-    for (Flow& flow : flows_) flow.sent = flow.forwarded = 0;
+    for (Flow& flow : flows_) flow = {.rate = flow.rate, .load = flow.load, .read_lately = flow.read_lately};
     for (const Instant end = now_ + span; now_ < end; now_ += 1ms) {
       arrive();
       read();
@@ -75,17 +76,19 @@ class SheddingThread : public testing::Test {
       const auto [came_at, index] = queue_.front();
       Flow& flow = flows_[index];
       age = now_ - came_at;
+      const double weight = shedder_.weight_of(came_at, {.hash = index}, {Direction::kEgress});
       ++flow.forwarded;
+      flow.counted += weight;
       flow.read_lately += 0.01;
       if (!shedder_.is_active()) continue;
       const bool is_full = flow.load > 1 && flow.load * flow.read_lately > flow.rate;
       std::ignore =
-          shedder_.note(now_, age, Shedder::Sample{{.hash = index}, flow.load / flow.rate, is_full});
+          shedder_.note(now_, age, weight, Shedder::Sample{{.hash = index}, flow.load / flow.rate, is_full});
     }
     queue_.empty() ? backlog_.note_empty() : backlog_.note_read(now_, age, queue_.size(), kCapacity);
     const Shedder::Socket socket{backlog_.is_behind(), age, drops_};
     if (backlog_.is_behind() && !shedder_.is_active()) shedder_.begin(now_, socket);
-    if (shedder_.is_due(now_, age) && shedder_.review(now_, socket)) shedder_.set_rules_since(now_);
+    if (shedder_.is_due(now_, age) && shedder_.review(now_, socket)) shedder_.set_rules_since(now_ + 1ms);
   }
 
   Instant now_;
@@ -111,6 +114,16 @@ TEST_F(SheddingThread, CutsAFloodBeforeOtherFullCaps) {
   play(5s);
   EXPECT_GT(passed(0, 20), 0.95);
   EXPECT_GT(speed_used(5s), 0.9);
+}
+
+TEST_F(SheddingThread, ChargesWhatItsRulesDropToTheirOwnSources) {
+  add(1, 5, 0.3);
+  add(1, 200, 50);
+  play(1s);
+  play(5s);
+  EXPECT_EQ(flows_[0].counted, flows_[0].forwarded);
+  EXPECT_LT(passed(1, 1), 0.3);
+  EXPECT_NEAR(flows_[1].counted / flows_[1].sent, 1, 0.02);
 }
 
 TEST_F(SheddingThread, KeepsItsSpeedIfNoCapIsFull) {

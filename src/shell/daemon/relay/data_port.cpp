@@ -1,5 +1,7 @@
 #include "daemon/relay/data_port.h"
 
+#include <cmath>
+
 #include "net/clock.h"
 #include "net/event_loop.h"
 
@@ -64,7 +66,7 @@ void DataPort::follow_shedder(Instant now) {
   if (!shedder_.is_due(now, reader_.backlog_age()) || !shedder_.review(now, reader_.socket_state())) return;
   rules_since_ = kNever;
   const auto set_rules = [this, rules = std::vector(shedder_.rules().begin(), shedder_.rules().end())] {
-    reader_.set_rules(rules);
+    are_rules_refused_ = !reader_.set_rules(rules);
     rules_since_ = local_now();
   };
   try {
@@ -104,23 +106,40 @@ void DataPort::admit(Instant now) {
 // Tells the shedder of the batch, and drops what its rules have come too late for.
 void DataPort::shed(Instant now) {
   if (!shedder_.is_active()) shedder_.begin(now, reader_.socket_state());
+  shedder_.set_rules_since(rules_since_);
   PacketBatch& batch = reader_.packets();
   groups_.resize(batch.headers.size());
   worker_.classify(batch.headers, groups_);
   std::size_t kept = 0;
+  double filtered = 0;
   for (std::size_t i = 0; i < groups_.size(); ++i) {
     const Duration age = batch.headers[i].unread_ms * 1ms;
     const auto sample = sample_of(batch.datagrams[i], groups_[i].length, worker_.enforced_caps(groups_[i]));
-    if (shedder_.note(now, age, sample) && reader_.backlog().sheds(age)) {
+    const double weight = count_filtered(now, batch.datagrams[i], batch.headers[i]);
+    filtered += weight - 1;
+    if (shedder_.note(now, age, weight, sample) && reader_.backlog().sheds(age)) {
       worker_.count_lost(now, batch.headers[i], PacketOutcomes::kUnsent);
     } else {
       batch.datagrams[kept] = batch.datagrams[i];
       batch.headers[kept++] = batch.headers[i];
     }
   }
+  counters_.received.add(std::llround(filtered));  // As they are among their groups' offered bytes.
   shedder_.count_unjudged(groups_.size() - kept);
   counters_.cancelled.add(groups_.size() - kept);
   batch.resize(kept);
+}
+
+// The kernel does not say whose packets its filter has dropped, but each that it passes is a random sample of
+// them. Returns for how many this one stands.
+double DataPort::count_filtered(Instant now, const Datagram& datagram, PacketHeader header) {
+  if (are_rules_refused_) return 1;
+  const double weight =
+      shedder_.weight_of(now - header.unread_ms * 1ms, ShedKey::of(datagram.bytes, Direction::kIngress),
+                         ShedKey::of(datagram.bytes, Direction::kEgress));
+  header.length = static_cast<std::uint32_t>(std::lround((weight - 1) * header.length));
+  if (header.length > 0) worker_.count_lost(now, header, PacketOutcomes::kUnsent);
+  return weight;
 }
 
 void DataPort::choose_hops(PacketBatch& batch) {

@@ -49,6 +49,7 @@ class DataPort {
   Instant read();  // Returns the time afterwards, as does send().
   void admit(Instant now);
   void shed(Instant now);
+  double count_filtered(Instant now, const Datagram& datagram, PacketHeader header);
   void follow_shedder(Instant now);
   void choose_hops(PacketBatch& batch);
   void limit_discovery(Instant now);
@@ -84,6 +85,7 @@ class DataPort {
   PacketBatch outgoing_;
 
   std::atomic<Instant> rules_since_ = kLongAgo;
+  std::atomic<bool> are_rules_refused_ = false;
   std::optional<BackgroundThread> filter_thread_;  // Last, so that it ends first.
 };
 

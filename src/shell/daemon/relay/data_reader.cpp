@@ -75,11 +75,12 @@ Shedder::Socket DataReader::socket_state() const {
 }
 
 // Rules that cannot be replaced would go on dropping what no longer needs it.
-void DataReader::set_rules(std::span<const ShedRule> rules) {
+bool DataReader::set_rules(std::span<const ShedRule> rules) {
   *socket_.filtered_until = kNever;
-  if (!rules.empty() && set_shed_rules(socket_.inlet, rules)) return;
+  if (!rules.empty() && set_shed_rules(socket_.inlet, rules)) return true;
   std::ignore = set_shed_rules(socket_.inlet, {});
   *socket_.filtered_until = local_now();
+  return rules.empty();
 }
 
 void DataReader::follow_backlog() {

@@ -28,7 +28,9 @@ class DataReader {
   [[nodiscard]] const SocketBacklog& backlog() const { return backlog_; }
   [[nodiscard]] Duration backlog_age() const { return backlog_age_; }  // 0 if it has read all.
   [[nodiscard]] Shedder::Socket socket_state() const;
-  void set_rules(std::span<const ShedRule> rules);  // On any one thread at a time.
+
+  // On any one thread at a time. If the kernel refuses them, it returns false and leaves none.
+  bool set_rules(std::span<const ShedRule> rules);
 
   // No datagram was waiting at that time.
   void note_empty(Instant time) { empty_at_ = time; }

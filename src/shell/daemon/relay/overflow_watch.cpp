@@ -46,11 +46,7 @@ std::uint32_t OverflowWatch::dropped_at_sockets() const {
 
 void OverflowWatch::hand_in(PacketCounters& counters) {
   const Instant last = std::exchange(looked_at_, local_now());
-  const std::uint32_t so_far = dropped_at_sockets();
-  if (last != kNever && so_far == dropped_) return;
-  if (std::ranges::any_of(sockets_,
-                          [&](const DataSocket& one) { return one.filtered_until->load() >= last; }))
-    return counters.overflowed.add(so_far - std::exchange(dropped_, so_far));
+  if (last != kNever && dropped_at_sockets() == dropped_) return;
   // The namespace's two readings enclose the sockets' two, so that an overflow in progress is in both counts.
   const std::optional<std::uint64_t> before = std::exchange(namespace_overflows_, read_namespace_overflows());
   const std::uint32_t dropped = dropped_at_sockets() - dropped_;
@@ -60,7 +56,9 @@ void OverflowWatch::hand_in(PacketCounters& counters) {
       before && after ? std::min<std::uint64_t>(dropped, *after - *before) : dropped;
   dropped_ += dropped;
   counters.overflowed.add(overflowed);
-  counters.malformed.add(dropped - overflowed);
+  const bool was_filtered = std::ranges::any_of(
+      sockets_, [&](const DataSocket& one) { return one.filtered_until->load() >= last; });
+  (was_filtered ? counters.cancelled : counters.malformed).add(dropped - overflowed);
 }
 
 }  // namespace tidegate

@@ -57,17 +57,26 @@ void Shedder::begin(Instant now, const Socket& socket) {
   socket_ = socket;
 }
 
-bool Shedder::note(Instant now, Duration age, const std::optional<Sample>& sample) {
+// The filter goes by the first rule that fits, and looks at the destination first.
+double Shedder::weight_of(Instant came_at, ShedKey destination, ShedKey source) const {
+  const auto& weights = came_at < rules_since_ ? last_weights_ : weights_;
+  for (const ShedKey key : {destination, source}) {
+    if (const auto found = weights.find(key); found != weights.end()) return found->second;
+  }
+  return 1;
+}
+
+bool Shedder::note(Instant now, Duration age, double weight, const std::optional<Sample>& sample) {
   const bool counts = now - age >= samples_from();
   ++read_;
   samples_ += counts ? 1 : 0;
+  filtered_ += counts ? weight - 1 : 0;
   if (!sample) return false;
   if (sources_.size() == kMostSources && !sources_.contains(sample->key)) return sample->is_full;
   Source& source = sources_[sample->key];
   if (counts) {
-    source.packets += source.weight;
-    source.shares += source.weight * sample->share;
-    filtered_ += source.weight - 1;
+    source.packets += weight;
+    source.shares += weight * sample->share;
   }
   if (sample->is_full) source.full_until = now + kFullMemory;
   return now < source.full_until;
@@ -84,8 +93,8 @@ bool Shedder::review(Instant now, const Socket& socket) {
   read_ = shed_ = samples_ = filtered_ = 0;
 
   const std::vector<ShedRule> last = std::exchange(rules_, choose_rules(now, offered));
-  for (const ShedRule& rule : rules_)
-    sources_[rule.key].weight = static_cast<double>(ShedRule::kAll) / rule.kept;
+  last_weights_ = std::exchange(weights_, {});
+  for (const ShedRule& rule : rules_) weights_[rule.key] = static_cast<double>(ShedRule::kAll) / rule.kept;
   if (socket.is_behind || !rules_.empty()) needed_at_ = now;
   if (now > needed_at_ + kMemory) *this = {};
   if (rules_ != last) rules_since_ = kNever;
@@ -113,7 +122,6 @@ void Shedder::follow_sources(Instant now, Duration span, double offered) {
     const double rate = rate_per_packet * std::exchange(source.packets, 0);
     source.rate = source.rate == 0 ? rate : (source.rate + rate) / 2;
     source.shares *= fading;
-    source.weight = 1;
   }
   // Light sources make room, or a scan would hide the heavy ones that come after it.
   const double least_rate = sources_.size() == kMostSources ? 2 * offered / kMostSources : 1;

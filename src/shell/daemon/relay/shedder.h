@@ -42,9 +42,12 @@ class Shedder {
   }
   void begin(Instant now, const Socket& socket);
 
+  // For how many packets one stands that came at that time: itself, and those that its rule has dropped.
+  [[nodiscard]] double weight_of(Instant came_at, ShedKey destination, ShedKey source) const;
+
   // For each packet that is read. Returns whether its cap has lately been full: once that is shed, its owner
   // no longer says so.
-  [[nodiscard]] bool note(Instant now, Duration age, const std::optional<Sample>& sample);
+  [[nodiscard]] bool note(Instant now, Duration age, double weight, const std::optional<Sample>& sample);
   void count_unjudged(std::size_t packets) { shed_ += static_cast<double>(packets); }
 
   // Returns whether the rules have changed. It then waits to hear since when the kernel has had them.
@@ -57,7 +60,6 @@ class Shedder {
     double packets = 0;  // In this period. All three include those that its rule has dropped.
     double rate = 0;     // Packets a second, lately.
     double shares = 0;   // The sum of its samples', which fades.
-    double weight = 1;   // The packets that each one that is read stands for.
     Instant full_until = kLongAgo;
   };
 
@@ -69,8 +71,10 @@ class Shedder {
 
   absl::flat_hash_map<ShedKey, Source> sources_;
   std::vector<ShedRule> rules_;
-  double budget_ = 0;  // The packets a second that the thread is to read.
-  double growth_ = 0;  // Of that, in the next period in which it keeps up.
+  absl::flat_hash_map<ShedKey, double> weights_;       // By those rules,
+  absl::flat_hash_map<ShedKey, double> last_weights_;  // and by the ones before.
+  double budget_ = 0;                                  // The packets a second that the thread is to read.
+  double growth_ = 0;                                  // Of that, in the next period in which it keeps up.
   Instant needed_at_ = kLongAgo;
   Instant rules_since_ = kLongAgo;
 
