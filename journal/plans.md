@@ -66,3 +66,42 @@ whole seconds, and now comes with the instant at which the second began.
 
 `suspended` and `boost` are inside `in_force`, which a `PUT` ignores, and not beside the caps. A `GET` can then be sent
 back as it is, and `{"suspended": true}` is still refused, where ignoring it would leave the customer online.
+
+## Measured
+
+Three allocators, two servers and one client shared two cores of a busy host, with no traffic. So only figures of one run
+compare with each other.
+
+One address was added for each call, to groups whose members were in random order. CPU time is for each write and
+allocator, in three rounds. The host was busiest during the first two runs that are listed.
+
+| members | 20 | 2,000 | 190,000 |
+| --- | --- | --- | --- |
+| Before, ms of CPU | 4.5 to 5.7 | 5.0 to 8.4 | 102 to 112 |
+| After, as the host grew calmer | 5.2, 2.0, 1.2 | 5.2, 1.9, 1.3 | 4.2, 2.4, 2.3 |
+| After, on a calmer host | 0.8 to 1.0 | 0.9 to 1.0 | 1.4 to 1.7 |
+| The same in writes a second | 335 to 415 | 355 to 396 | 221 to 267 |
+| Removals a second | 354 to 430 | 332 to 363 | 173 to 196 |
+
+The largest group still costs about 0.6 ms more. This was not profiled. What still grows with a group is its digest, which
+hashes the whole list as 0.5.0 does, the walks over its pieces, and a removal's search. Ceilings are copied and hashed too.
+
+| one run each | 30,000 groups | 1,200,000 |
+| --- | --- | --- |
+| A boost, its end, a suspension and a resumption: medians of 300 calls | 3.6 to 5.3 ms | 3.2 to 4.1 ms |
+| A `PATCH` of a cap, likewise | 5.1 ms | 3.9 ms |
+| From a boost's time until its end is binding, five times | 91 to 101 ms | 50 to 102 ms |
+| 5,000 boosts that run out within one second: when the last end was sent, after that second | 12 ms | 9 ms |
+
+A group takes about 100 bytes more on an allocator, by the sizes of its structures. That was not measured.
+
+The second checker ran with `--light --servers 4` on those two cores. The part `nodes` held every promise, with 10 boosts.
+Two runs side by side, of `outages` and `paths`, were invalid, as the checker could not send its packets, and showed holds
+of up to 0.42 s. `outages` alone had a hold of 0.35 s and safe shares of 89.6%, while nodes waited up to 280 ms for a core.
+None of the four runs found anything wrong with a boost, a suspension or their group.
+
+## Open
+
+- After a start with `--trust-disk`, a write that changes nothing answers with its group's old version. `--wait` then takes
+  it for binding, though a server may have yet to load the groups anew.
+- `explain` calls a past suspension a block. Only the record of changes and the events say which it was.
