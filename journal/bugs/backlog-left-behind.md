@@ -60,6 +60,8 @@ A record on the allocators' disks would have needed a new file, and done nothing
 Take a server that falls silent with B of a second's cap in its queue. It is dead in one history. In the other its link has stalled, and recovers in any later second. All other nodes have the same messages in both until then, so they send the same, and that must be at most 101% - B.
 Linux sets no limit to how long a shaper holds a packet, so no timeout ends this. Nor can the owner go by a smaller B than the most that the server could have queued, as the try above showed. The loss stays within the floor, and ends when the server is heard or removed.
 
+A second model read this argument and found it sound. It forces only B less one point, so the last point of the 8% is kept for the other uses of the 1%, and not by this proof.
+
 ## Options that were not built
 
 | option | what stands against it |

@@ -37,3 +37,5 @@ The test is `GroupsFile.AnExportThatASpreadsheetSaved*`.
 A file without that column, which is cut between rows or inside its last column, is one that someone could have typed. No reader can tell the two apart, and typed files must import. `GroupsFile.KnownIssueAFileThatIsCut*` keeps this.
 So it is for an export that is cut after someone has sorted its `true` upwards, or has added a row above the cut.
 A script that writes files can add the column itself.
+
+A second model read this argument and found it sound. It also cut an export at every byte on a real region. As written, no cut lost a group. With semicolons it passed as empty if cut inside its header. With every cell quoted it did too, or if cut right after the header, and it kept one group if cut after the first row's last comma. The last two have the column, so the argument does not cover them.

@@ -11,3 +11,5 @@ But it also gave it the lost half of a key frame that opens a stream at a quarte
 Only the packets' headers differ. To go by those would blame a customer for using TCP, for packets that its cap had room for. So the label is true by [its definition](../../docs/explain.md#whose-loss-it-is), and what is left to mend is the loss.
 
 **Test.** `WhoseLoss.KnownIssueAnOvershootThatFallsBack*`.
+
+A second model read this argument and found it sound, as no sliding second within those two can hold over 88% of the cap. It follows that the expected failure asks for a label that the manual's rule forbids, so only a cure of the loss can close this.

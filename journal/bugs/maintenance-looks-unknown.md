@@ -75,3 +75,5 @@ The leader has the same messages in both until the cut ends, and a reader cannot
 | Seeds that also lose records, in which each event is true or marked | 15 of 15 | 15 of 15 |
 
 It was undone, as it gives up what that test of faults demands. The wait costs only time.
+
+A second model read this argument and found it sound. It shows that some cuts must give uncertain events or some deaths late ones, and not that 30 s is the right wait: beside a dead server the event is both late and uncertain.

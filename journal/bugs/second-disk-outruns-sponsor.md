@@ -45,3 +45,5 @@ The first set is empty only at w = 0, and the second only from a half. Both have
 
 `OrderlyStopTest.KnownIssueItsDisk*` keeps it. That argument leaves one way, which was not built: such a start serves leases at once, and only holds back changes for the five minutes.
 Its leader would have to be told, and keep the list of witnesses as it is meanwhile. With a quarter for w, a start without one zone of three would then refuse writes for five minutes, which is far more likely than this bug.
+
+A second model read both arguments and found them sound. The one on fractions covers only rules that count witnesses and hold back leases, so it does not prove that the bug cannot be mended.
