@@ -116,6 +116,14 @@ TEST_F(SheddingThread, CutsAFloodBeforeOtherFullCaps) {
   EXPECT_GT(speed_used(5s), 0.9);
 }
 
+TEST_F(SheddingThread, SparesGroupsWithRoomBesideAFloodOfEightyTimesItsSpeed) {
+  add(10, 1, 0.3);
+  add(1, 4000, 1000);
+  play(700ms);
+  play(1s);
+  EXPECT_GT(passed(0, 10), 0.98);
+}
+
 TEST_F(SheddingThread, ChargesWhatItsRulesDropToTheirOwnSources) {
   add(1, 5, 0.3);
   add(1, 200, 50);

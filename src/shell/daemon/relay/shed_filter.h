@@ -26,7 +26,7 @@ struct ShedKey {
 };
 
 struct ShedRule {
-  static constexpr std::uint32_t kAll = 64;  // A power of two.
+  static constexpr std::uint32_t kAll = 4096;  // A power of two.
 
   ShedKey key;
   std::uint32_t kept = kAll;  // So many of `kAll` packets, at random.

@@ -20,6 +20,10 @@ constexpr double kCostOfReading = 0.4;    // As a part of that of forwarding.
 // Of what an even loss would leave them.
 constexpr double kSuspectsPart = 0.25;
 
+// What is left of a source must show its rate. It keeps that part, or so many packets a second.
+constexpr double kLeastPart = 1.0 / 64;
+constexpr double kEnoughSamples = 200;
+
 constexpr double kFloodOverMedian = 8;
 
 struct Candidate {
@@ -143,7 +147,8 @@ std::vector<ShedRule> Shedder::choose_rules(Instant now, double offered) const {
 
   std::vector<ShedRule> rules;
   const auto add = [&](const Candidate& one, double part) {
-    const auto kept = static_cast<std::uint32_t>(std::max(1.0, std::round(ShedRule::kAll * part)));
+    const double least = std::min(kLeastPart, kEnoughSamples / std::max(1.0, one.rate));
+    const auto kept = static_cast<std::uint32_t>(std::ceil(ShedRule::kAll * std::max(part, least)));
     if (kept < ShedRule::kAll) rules.push_back({one.key, kept});
     excess -= one.rate * (1 - static_cast<double>(kept) / ShedRule::kAll);
   };
