@@ -23,6 +23,7 @@ Drops were counted by their line of code, in a fleet of 64 servers and among 60 
 | **Round trips hide a late reader.** An echo times the newest datagram, which has waited least | A fifth of all tokens ran out unread, and were asked for again | `PathGauge::lateness()`: how late acknowledgements have lately come, up to 140 ms. Tokens live that much longer, and frames are repeated that much later |
 | **A thread acted before it read.** A relay mostly loses its core among its packets, and then ran its timers | It repeated frames whose answers had come, reminded its peers, and sent heartbeats with a stale echo | After a long turn it reads its sockets again |
 | **New packets went before the tokens of old ones.** A turn read tokens for 1 ms by the clock, which a wait for a core used up | Frames grew stale in the queue, until the owner took the server for deaf and ended its lease | Up to ten turns, counted and not timed. A heartbeat that is 20 ms overdue goes first |
+| **A heartbeat waited for a backlog of packets.** Only real relays showed this | One that ran for 15 ms in every 205 spent a whole run on packets | After a wait of 20 ms, the relay runs its timers before its packets |
 | **A lease needed two turns within 400 ms:** one to send a heartbeat, and one to read the answer | A new lease needs a round trip of 150 ms, so a lost one stayed lost, and its server polled the others for pledges | [Late answers count](#late-answers) |
 | **A few quick answers unseated an owner.** Late servers grade every allocator near 0, and 1 is far better than 0 | A takeover waited 0.5 s for the late servers' greetings | Each leased server counts for at least a quarter of a full grade |
 
@@ -60,6 +61,40 @@ first second of overload, and its small caps from 3,600 to 5,500.
 
 With the old order of reading, the longer tokens alone took the small caps from 21 and 20 to 25 and 30.
 
+Without the changes to the protocol, but with the new order of reading, all six `FullMachine.*` tests fail. Under twice its
+load, the fleet then forwards 72 and 76% of what it does under its usual one.
+
+## Real processes
+
+Ten servers and three allocators shared three cores of a busy machine, with 20 small full caps beside short flows. One node
+was stopped and continued by signals for 3 s. Each figure is one run. No second passed 100.2% of a cap.
+
+| | before | after |
+| --- | --- | --- |
+| A server runs for 15 ms in 205: leases lost | 5, 2 | 2, 1, 3, 2; with its heartbeat first **0, 0, 1** |
+| For 40 ms in 230, without the heartbeat first | 0, 0 | 1, 0 |
+| An allocator runs for 3 ms in 63: the worst second's shortfall meanwhile | 1.8, 10% | 11, 2.5% |
+
+The starved allocator cost no lease, and the second after that had under 1%. The last lost lease followed 423 ms without a
+heartbeat, for a cause that was not traced.
+
+## Why the allocators' CPU did not fall
+
+The target was a third of their CPU and of the control traffic at the reference peak. **Nothing was built for it.** These
+counts are from 3 simulated seconds of that peak, with code that takes no time, and 134,000 asks a second.
+
+| datagrams | with asks or answers | with only receipts | with only acknowledgements | with reports or grants |
+| --- | --- | --- | --- | --- |
+| From servers | 82% | 10% | 2% | 6% |
+| From owners | 83% | | 10% | 7% |
+
+Each of the 288 links carries 255 datagrams a second to its owner, where the frame gap allows 297. One with asks has about
+two. So the gap sets the traffic, and fewer asks or leaner frames would hardly lower it. A third takes concentrators, or a
+gap of 10 ms, which the target for delay forbids. Two thirds of the asks are for full caps.
+
+An untested guess about the CPU: at this peak the shards take about the half of a core at which they spread to other
+threads, and spreading adds a copy, a parse and a wake-up. 0.3.0 took half the time on one thread.
+
 ## What failed
 
 - **A larger window of asks,** and a frame gap that ignores the backlog: no gain. A server that is short of CPU then loses
@@ -77,4 +112,6 @@ With the old order of reading, the longer tokens alone took the small caps from 
 
 - A starved allocator keeps its shards for up to 370 ms. Where nearly every packet needs a token, the region's second has 81 to 96%.
 - Where turns are over 300 ms apart, leases are still lost: 19 to 27 among 64 servers with under half the CPU that they need.
+- A server whose answers always wait for its next turn, over 150 ms away, cannot keep a new lease once it has lost one.
+- Asks that leave a turn late count as a backlog and not as demand, so their caps do not look full, and nothing is thinned.
 - With all three allocators at under a third of what they need, token traffic falls to a quarter.
