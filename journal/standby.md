@@ -56,7 +56,7 @@ lists every such debt. So it is enough that the estate, read after the fence, li
 | what could go wrong | why it does not |
 | --- | --- |
 | The process dies between paying and noting | A cap's note is written before the verdict can reach a worker, before a bucket opens, and before a raise reaches one |
-| It dies in the middle of a note | What rises is stored before what falls, so each mixture covers the traffic so far |
+| It dies in the middle of a note | The order is fixed: share, `paid_by`, open. Each mixture covers the traffic so far, as what is open never rises in a step in which the other two fall under traffic that has left |
 | A packet was paid for long ago, and leaves late | Open payments are noted as a span, which is counted from the fence |
 | Cores spend from lanes after its death | The buckets are read from the kernel's memory, after the fence. Credit in a core's hand is open in its bucket |
 | A cut is not dated yet | Nothing in the note falls until it is |
@@ -64,6 +64,7 @@ lists every such debt. So it is enough that the estate, read after the fence, li
 | It wakes, and sends held packets, writes lanes or pledges | It has been killed, so it never returns from the kernel. A write to a TAP that had begun meets the fence, or new programs that do not know its stamp |
 | It has pledged or waived | The estate is marked void before each step in which the lease client could |
 | It has told others of a version | The version is noted first, and the heir asks for no lease on an older one |
+| It had an override, and a block | The heir takes the override only if it has the estate's version. A tester found that one with no table passed blocked traffic |
 | It was silent for so long that the server was started elsewhere | An estate is good for 800 ms, and such a start waits 1 s |
 | A write to its disk is still under way | The heir writes nothing, and is no witness, until the process has gone and the directory is synced |
 
@@ -119,7 +120,11 @@ all made took 255 and 174 ms, and the next standby was ready after 33 s.
 - Without a lease, the heir could take up its even share at once if it knew its predecessor's pledges. It waits for them to end.
 - A new standby's start can stall a core. The kernel clears each page of 38 MB without a break, which took 100 ms here, where the host
   had yet to back the memory. With no core free, the server lost its lease at that time in three runs, and traffic stopped for up to 933 ms.
-  Touching the memory first, by small maps or by a mapping, took it to between 65 and 110 ms, and was dropped.
+  Touching the memory first, by small maps or by a mapping, took it to between 65 and 110 ms, and was dropped. With the server, its standby and
+  the allocator on one core of 32, 30,000 groups cost eight such stalls, and the lease in 7 of 10 runs. So `bench-attached` waits for the standby.
+  A page has 1.2 MB for each possible processor. The cure is smaller pages.
+- Only the control thread is watched. If a thread that carries packets hangs, full caps and TCP stop, and nobody takes over.
+- A kill within 0.1 s of a large import leaves a gap of 1 s in the bill, though the bytes are exact.
 - Lanes open on demand and in the background, for about 200 ms with 30,000 groups. Until then the daemon carries those packets. What
   that loses at millions of packets a second was not measured.
 - The heir needs four round trips to the allocators, so the 20 ms hold only if those are near.

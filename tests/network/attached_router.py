@@ -224,6 +224,8 @@ class AttachedRouter:
         self.spawn_server()
         eventually(lambda: self.nodes["s0"].poll() is not None or self.is_leased(), 120)
         assert self.nodes["s0"].poll() is None, "the server has ended"
+        if AttachedRouter.has_standby:  # Its start can cost the lease, where no core is free.
+            self.await_standby()
 
     def replace_server(self) -> None:
         """Starts a second process, which takes over."""

@@ -12,7 +12,7 @@ import threading
 import time
 import unittest
 
-from attached_router import MEMBERS, PINS, AttachedRouter, skip_without_bpf
+from attached_router import MEMBERS, PINS, AttachedRouter, processes_at, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second
 from host import floor
 from network import enter_own_namespaces, eventually, run
@@ -153,15 +153,28 @@ class Standby(RouterTest):
         self.assertNotIn("tg-", run("ip link", "router"))
         run(self.router.node_command("detach"))
 
-    def test_one_that_is_still_loading_starts_in_place_of_a_dead_server(self):
+    def kill_while_a_standby_loads(self):
         server, standby = self.router.await_standby()
         children = pathlib.Path("/proc/{0}/task/{0}/children".format(self.router.nodes["s0"].pid))
         os.kill(standby, signal.SIGKILL)
         eventually(lambda: set(children.read_text().split()) - {str(server), str(standby)})
-        time.sleep(0.1)
+        time.sleep(0.3)
         os.kill(server, signal.SIGKILL)
-        self.assertNotEqual(self.router.await_standby(other_than=standby)[0], server)
+        eventually(lambda: processes_at("10.0.0.2:7480")[0] not in (0, server))
+
+    def test_one_that_is_still_loading_starts_in_place_of_a_dead_server(self):
+        self.kill_while_a_standby_loads()
+        self.router.await_standby()
         eventually(self.router.is_leased)
+
+    def test_one_without_the_table_passes_nothing_blocked_under_an_override(self):
+        self.router.tidegate("group set acme --cap blocked --wait")
+        self.router.nodes["a0"].send_signal(signal.SIGSTOP)
+        self.router.override("forward-all")
+        with Flow(MEMBERS[0], CAP) as flow:
+            self.kill_while_a_standby_loads()
+            time.sleep(2)
+        self.assertEqual(len(flow.times), 0)
 
     def test_a_reload_takes_over_from_a_server_that_stops_while_it_loads(self):
         server, standby = self.router.await_standby()

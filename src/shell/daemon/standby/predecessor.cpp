@@ -250,7 +250,10 @@ std::jthread Predecessor::inherit(ServerHost& host, DataPlane& plane) {
   }
   if (plane.find_earlier(estate_->data_plane)) {
     plane.fence_earlier();
-    host.inherit(read_will_from(plane));
+    Will will = read_will_from(plane);
+    // An override would pass what a block that this process has yet to load forbids.
+    if (host.node().status(local_now()).applied_version < estate_->estate.version) will.override = {};
+    host.inherit(will);
   }
   return std::jthread([this, &host, &plane](const std::stop_token& stop) {
     await_disk(stop);
