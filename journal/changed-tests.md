@@ -646,3 +646,10 @@ The author of [late-nodes](late-nodes.md) made these changes.
 `test_dpdk.py` went with the example. `test_wire.py` has its checks with the same limits: unchanged packets, counted bad
 ones, one cap over two servers and two threads, each flow's order, and ECN marks in both families. It adds the bill. It no longer has
 a relay share the cap. A second reader noticed that the marks had been left out at first.
+
+## For a full machine
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `RealSliceThreads.AllButOneKeepTheirPriority` | It is gone | It held the opposite of the [new rule](no-cliff.md#the-second-round) |
+| `RealSliceThreads.GoAheadOfALargeFleet` | As `GoAheadOfServers`, it asks for niceness -10 in place of -5, with any roster | The same |

@@ -66,4 +66,4 @@ The machine is still 90% busy, and its servers wait for a core half of the time.
 With seven tenths of the load, every promise held even before the fix. `FloorKnownIssue.ServersThatKeepWaitingForACore` shows such a miss.
 
 A batch has one deadline, that of its earliest token. A server that loses its core in the middle of one therefore drops other groups' packets too: 0.06 to 0.24% of all packets missed a deadline in the final runs.
-A deadline for each packet was not tried.
+That is [mended](one-old-token-costs-a-batch.md), and all slice threads are now [raised again](../no-cliff.md#the-second-round).

@@ -8,8 +8,8 @@
 caps get busy at once, each recalls a default slice from every server. Hundreds of servers then wake together, and the
 threads that must take their answers waited behind them.
 
-**Fix.** From 256 servers on, slice threads raise themselves to niceness -5. The frame gap bounds what such a fleet
-sends. Smaller regions stay as they are, and so do nodes under the packaged units, which all run at -10.
+**Fix.** All slice threads raise themselves to niceness -10, as under the packaged units. At first they went only to -5,
+and only from 256 servers on, for the table's last column. [Later runs](../no-cliff.md#the-second-round) reversed that.
 
 | niceness of the slice threads | 700 servers | 96 servers, with many small full caps |
 | --- | --- | --- |
@@ -17,6 +17,4 @@ sends. Smaller regions stay as they are, and so do nodes under the packaged unit
 | -5 | 1.3, 0.9% | 14.2% |
 | -10 | 1.2, 1.2, 2.7% | 24.3% |
 
-No size between those two was timed.
-
-**Tests.** `RealSliceThreads.GoAheadOfALargeFleet`, and `RealSliceThreads.AllButOneKeepTheirPriority` as before.
+**Tests.** `RealSliceThreads.GoAheadOfServers`.
