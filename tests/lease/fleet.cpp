@@ -306,6 +306,7 @@ void Fleet::follow(std::vector<Spell>& spells, std::uint64_t lease, Duration unt
   if (spells.empty() || spells.back().lease != lease) spells.push_back({lease, now_, kNever - Instant{}});
   ASSERT_TRUE(until == spells.back().to || now_ - longest_gap <= spells.back().to)
       << "a lease that had run out resumed";
+  ASSERT_LE(until, spells.back().proved_over_by) << "a lease went on after a proof of its silence";
   spells.back().to = until;
 }
 
@@ -322,10 +323,12 @@ void Fleet::observe_replica(const Node& node, const OwnerLease& owner_lease) {
 void Fleet::check_proofs(const Node& node, const std::vector<Silence>& silences, Spells& spells) {
   for (const Silence& silence : silences) {
     ++proofs_checked;
-    for (const Spell& spell : spells[silence.server] | std::views::reverse | std::views::take(4)) {
+    for (Spell& spell : spells[silence.server] | std::views::reverse | std::views::take(4)) {
       ASSERT_TRUE(spell.from > node.true_time(silence.proved_at) ||
                   spell.to <= node.true_time(silence.lease_ended_by))
           << "s" << silence.server << " held a lease across a proof of its silence at " << now_.count();
+      if (spell.from <= node.true_time(silence.proved_at))
+        spell.proved_over_by = std::min(spell.proved_over_by, node.true_time(silence.lease_ended_by));
     }
   }
 }

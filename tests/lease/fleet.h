@@ -106,6 +106,7 @@ class Fleet {
     std::uint64_t lease = 0;
     Duration from;
     Duration to;
+    Duration proved_over_by = Duration::max();  // The earliest end that a proof of silence has named.
   };
 
   using Spells = std::map<std::uint16_t, std::vector<Spell>>;  // By server.
