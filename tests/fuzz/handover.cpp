@@ -11,6 +11,6 @@ void tidegate::fuzz(std::string_view input) {
   policer.gates().set_limits(now, 1, {.caps = {Rate{10'000'000}, kUnlimited}, .serial = 1});
   Inheritance inheritance;
   inheritance.receive(now, std::string(input), 0s);
-  if (inheritance.try_take_up(now, {.version = UINT64_MAX}, policer.gates()))
+  if (inheritance.take_up(now, {.version = UINT64_MAX}, policer.gates()) != Inheritance::Gain::kNone)
     std::ignore = write_handover(now, {}, {}, policer);
 }

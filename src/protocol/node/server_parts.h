@@ -169,7 +169,7 @@ class ServerNode::Parts {
   [[nodiscard]] TableInForce table_in_force() const { return {filter.region(), applied_version}; }
 
   // It must come before each step of the lease client, which may pledge, waive or name a version.
-  void note_standing(Instant now) {
+  void note_standing(Instant now) const {
     Estate* const estate = options.estate;
     if (estate == nullptr) return;
     estate->region.store(filter.region(), std::memory_order_release);
