@@ -102,6 +102,4 @@ None of the four runs found anything wrong with a boost, a suspension or their g
 
 ## Open
 
-- After a start with `--trust-disk`, a write that changes nothing answers with its group's old version. `--wait` then takes
-  it for binding, though a server may have yet to load the groups anew.
 - `explain` calls a past suspension a block. Only the record of changes and the events say which it was.

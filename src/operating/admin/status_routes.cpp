@@ -7,6 +7,7 @@
 
 #include "admin/allocator_list.h"
 #include "admin/calls.h"
+#include "admin/rollout_json.h"
 #include "admin/routes.h"
 #include "base/status.h"
 #include "config/state/machine.h"
@@ -291,21 +292,6 @@ absl::Status get_status(const HostProblems& host_problems, const HostProblems& h
     }));
   });
   return absl::OkStatus();
-}
-
-Json describe_rollout(const FleetStatus& fleet, const Region& region, ConfigVersion version) {
-  std::size_t servers = 0;
-  std::vector<std::string> stragglers;
-  for (const FleetServer& server : fleet.servers) {
-    if (server.state != ServerState::kActive) continue;
-    ++servers;
-    if (server.applied_version < version) stragglers.push_back(to_string(server.id));
-  }
-  return {{"version", version},
-          {"applied", servers - stragglers.size()},
-          {"servers", servers},
-          {"stragglers", stragglers},
-          {"binding", is_binding(fleet, region, version)}};
 }
 
 absl::Status get_rollout(const NodeLink& link, const Request& request, const Reply& reply) {
