@@ -42,7 +42,7 @@ void print_period(const Json& answer) {
   say("{} to {} UTC{}\n", plain_time(answer.at("from")), plain_time(answer.at("until")),
       answer.at("open") ? ", the last interval still open" : "");
   if (answer.at("intervals_with_gaps") != 0) {
-    say("Gaps: {} of {} intervals lack some of a server's seconds, so their bytes may be too low.\n",
+    say("Gaps: {} of {} intervals lack some of a server's seconds, so their bytes may be inexact.\n",
         cell(answer.at("intervals_with_gaps")), cell(answer.at("interval_count")));
   }
 }

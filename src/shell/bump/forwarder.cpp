@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "embed/batch.h"
 #include "net/clock.h"
 #include "packet/ethernet.h"
 
@@ -63,9 +64,7 @@ bool Forwarder::take_from(const Port& port, tidegate_format format) {
   std::size_t count = 0;
   for (rte_mbuf* const frame : std::span(frames).first(received)) {
     if (!opposite(port).can_send(*frame)) {
-      worker_.counters.received.add(1);
-      worker_.counters.too_big.add(1);
-      rte_pktmbuf_free(frame);
+      drop_too_big(frame, format);
       continue;
     }
     tidegate_buffer& buffer = buffers_[count++];
@@ -78,6 +77,15 @@ bool Forwarder::take_from(const Port& port, tidegate_format format) {
   const tidegate_data_plane callbacks = plane(format);
   tidegate_worker_run(&worker_, buffers_.data(), count, &callbacks);
   return true;
+}
+
+void Forwarder::drop_too_big(rte_mbuf* frame, tidegate_format format) {
+  PacketHeader header{.payers = embed::payers_of(format)};
+  if (ethernet::parse({rte_pktmbuf_mtod(frame, std::byte*), frame->pkt_len}, header) == PacketFault::kNone)
+    worker_.worker.count_lost(local_now(), header, PacketOutcomes::kTooBig);
+  worker_.counters.received.add(1);
+  worker_.counters.too_big.add(1);
+  rte_pktmbuf_free(frame);
 }
 
 void Forwarder::sample(const tidegate_buffer& buffer, tidegate_format format) {

@@ -32,6 +32,7 @@ class Forwarder {
     return &port == &outside_ ? members_ : outside_;
   }
   [[nodiscard]] bool take_from(const Port& port, tidegate_format format);
+  void drop_too_big(rte_mbuf* frame, tidegate_format format);
   void sample(const tidegate_buffer& buffer, tidegate_format format);
   [[nodiscard]] tidegate_data_plane plane(tidegate_format format);
 

@@ -71,6 +71,11 @@ inline void admit_runs(std::span<const tidegate_packet> packets, bool may_mark, 
   worker.counters.received.add(packets.size());
 }
 
+// For a format of frames.
+[[nodiscard]] inline Payers payers_of(tidegate_format format) {
+  return format == TIDEGATE_FRAMES_FROM_MEMBERS ? Payers::kSource : Payers::kDestination;
+}
+
 // Takes every step of a batch. With a `node`, this is also its control thread.
 void run_batch(tidegate_worker& worker, ServerNode* node, std::span<const tidegate_buffer> buffers,
                const tidegate_data_plane& plane);

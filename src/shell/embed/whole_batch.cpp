@@ -158,7 +158,7 @@ class WholeBatch {
   [[nodiscard]] PacketFault parse(const tidegate_buffer& buffer, PacketHeader& header) const {
     if (format_ == TIDEGATE_PLAIN_IP) return parse_ip(bytes_of(buffer), header);
     if (format_ == TIDEGATE_VXLAN) return parse_vxlan(bytes_of(buffer), header);
-    header.payers = format_ == TIDEGATE_FRAMES_FROM_MEMBERS ? Payers::kSource : Payers::kDestination;
+    header.payers = payers_of(format_);
     return ethernet::parse(bytes_of(buffer), header);
   }
 
