@@ -10,6 +10,7 @@ import subprocess
 import urllib.request
 from typing import Iterator
 
+from attached_router import ask
 from network import eventually, run, words_for
 from router_rig import Cores, Router, start
 from router_traffic import GROUPS, RELAY_ADDRESS, Traffic
@@ -60,6 +61,8 @@ class Paths:
         daemon = start(self.command("server"), self.cores.daemons, self.router.host, stderr=self.log)
         eventually(lambda: daemon.poll() is not None or is_leased())
         assert daemon.poll() is None, (self.folder / "log").read_text()
+        if "attach" in entry:  # A standby's start takes the daemons' core, and can cost the lease.
+            eventually(lambda: ask("http://10.0.0.2:7480/standbyz")[0] in (200, 404), 120)
         yield self.router, daemon.pid
         daemon.terminate()
         daemon.wait()

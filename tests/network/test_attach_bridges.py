@@ -7,7 +7,7 @@ import socket
 import sys
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, AttachedRouter, attach_program, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -72,5 +72,6 @@ class Translated(RouterTest):
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
+    AttachedRouter.has_standby = True
     RouterTest.program = sys.argv.pop(1)
     unittest.main()

@@ -6,7 +6,7 @@ import json
 import sys
 import unittest
 
-from attached_router import MEMBERS, OUTSIDE, skip_without_bpf
+from attached_router import MEMBERS, OUTSIDE, AttachedRouter, skip_without_bpf
 from flows import CAP, STRICT, Flow, fullest_second
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
@@ -60,5 +60,6 @@ class Kinds(RouterTest):
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
+    AttachedRouter.has_standby = True
     RouterTest.program = sys.argv.pop(1)
     unittest.main()

@@ -10,8 +10,8 @@ import threading
 import time
 import unittest
 
-from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, masquerade, skip_without_bpf,
-                             slow_down, speed_up)
+from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, AttachedRouter, attach_program, masquerade,
+                             skip_without_bpf, slow_down, speed_up)
 from flows import CAP, LENGTH, STRICT, Flow, OffloadedFlow, answers, fullest_second, ip_header, socket_on
 from layouts import Scene, vxlan_by_routes
 from network import enter_own_namespaces, eventually, made_on, run
@@ -368,5 +368,6 @@ class Tunnels(RouterTest):
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
+    AttachedRouter.has_standby = True
     RouterTest.program = sys.argv.pop(1)
     unittest.main()

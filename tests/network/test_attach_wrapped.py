@@ -8,7 +8,7 @@ import threading
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
+from attached_router import GATEWAYS, MEMBERS, OUTSIDE, AttachedRouter, attach_program, skip_without_bpf
 from flows import CAP, Flow, WrappedFlow, answers, socket_on
 from network import enter_own_namespaces, eventually, made_on, run
 from router_test import RouterTest
@@ -150,5 +150,6 @@ class Wrapped(RouterTest):
 if __name__ == "__main__":
     enter_own_namespaces()
     skip_without_bpf()
+    AttachedRouter.has_standby = True
     RouterTest.program = sys.argv.pop(1)
     unittest.main()
