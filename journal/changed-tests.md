@@ -637,7 +637,8 @@ The author of [late-nodes](late-nodes.md) made these changes.
 
 | test | what has changed | why |
 | --- | --- | --- |
-| The rig of `tests/network`, and `test_attach_region.py` | Servers have `"standby": false`, but in `test_attach_standby.py` and beside the last release | They kill or pause the one process, to see what the kernel does without it |
+| The rig of `tests/network`, and `test_attach_region.py` | Servers have `"standby": false`, **which is not the default that users get**. They have a standby in `test_attach_{standby,bridges,kinds,tunnels,wrapped}.py`, and beside the last release | Nearly every other suite has tests that kill or pause the one process, to see what the kernel does without it. The setting is still by suite, so their other tests, and `layouts`, go without one though they need not |
+| `scripts/bench-attached` | It waits for the standby before it measures | [The standby's start](standby.md#what-is-left) can cost the lease on its one core |
 | `test_tells_systemd_of_its_process_*` | It skips the watchdog's notices | They now come first |
 | The second checker's `kill` and `pause` of a router, and the demo's | They reach all of its processes | They stand for the machine |
 

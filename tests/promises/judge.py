@@ -455,8 +455,8 @@ class Judge:
                                                       lambda lane: self.caps(lane, -NEVER, NEVER)):
             self.verdict.most(f'longest stop in a takeover, of those held to {most} s', end - begin)
             if end - begin > most:
-                # The stop itself delays the packets in no group, so only the wait for a core can excuse it.
-                self.report_late('takeover', lane, [(begin, end, f'stopped for {end - begin:.3f} s')], -1)
+                until = max(end, begin + 1)  # A starved host takes the same evidence as for a floor.
+                self.report_late('takeover', lane, [(begin, until, f'stopped for {end - begin:.3f} s')])
         for server, at in takeovers.withdrawals(self.record):
             self.report('takeover', (f's{server}', '/readyz'), at, 'not ready')
 
