@@ -128,3 +128,5 @@ all made took 255 and 174 ms, and the next standby was ready after 33 s.
 - Lanes open on demand and in the background, for about 200 ms with 30,000 groups. Until then the daemon carries those packets. What
   that loses at millions of packets a second was not measured.
 - The heir needs four round trips to the allocators, so the 20 ms hold only if those are near.
+- The second checker's part `daemons` has had no valid run, and CI does not play it. Its one run held the caps and the bills, but stopped for 96 ms on
+  a starved host. The judge has since been made stricter, and may call that broken.
