@@ -5,6 +5,7 @@ Usage: test_wire.py TIDEGATE_PROGRAM [TEST...]
 import collections
 import json
 import pathlib
+import re
 import signal
 import struct
 import subprocess
@@ -162,7 +163,7 @@ class Wire(unittest.TestCase):
         for length in (1400, 1280):
             self.customer[0].send(frame(upload(0, length=length)))
         self.expect_bill(0, 1280)
-        eventually(lambda: "too_big" in self.region.tidegate("explain acme --json"))
+        eventually(lambda: re.search(r'"too_big": *1400\b', self.region.tidegate("explain acme --json")))
 
     def test_a_server_exits_if_its_device_is_deleted(self):
         run("ip link add spare up type veth peer name far")
