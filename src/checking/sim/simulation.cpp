@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "audit/terms.h"
+#include "node/worker.h"
 #include "scenario/schedule.h"
 #include "sim/admin.h"
 #include "sim/bill_check.h"
@@ -200,6 +201,11 @@ std::uint32_t Simulation::offer(const scenario::TimedPacket& packet) {
 }
 
 void Simulation::start_downloads() {
+  // A simulated thread carries any rate, so it may hold as much as several of a router's.
+  for (ServerProcess* const server : fleet_.servers()) {
+    for (std::size_t i = 0; i < plan_.conditions.workers.count; ++i)
+      server->node()->worker(i).hold_up_to(SIZE_MAX);
+  }
   senders_.emplace(world_.events, plan_.scenario, plan_.downloads,
                    [this](const scenario::TimedPacket& packet) {
                      const std::uint32_t record = offer(packet);
