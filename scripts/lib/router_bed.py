@@ -74,7 +74,7 @@ class RouterBed:
         self.control.start(options.program, "allocator", "--config", config, "--id", "a0")
         # What a server pins must not outlive it.
         for i, router in enumerate(self.routers):
-            router.start("sh", "-c", 'mount -t tmpfs none /run && exec "$@"', "sh",
+            router.start("sh", "-c", 'mount -t tmpfs none /run && exec "$@" 2>>"$0"', self.folder / "log",
                          options.program, "server", "--config", config, "--id", f"s{i}")
         self.control.cleanup.callback(self.kill_servers)
         self.set_cap = functools.partial(
@@ -86,7 +86,7 @@ class RouterBed:
                                   stdout=subprocess.DEVNULL).returncode == 0 for i in range(options.routers)):
                 return
             time.sleep(0.1)
-        sys.exit("The routers did not become ready.")
+        sys.exit("The routers did not become ready:\n" + (self.folder / "log").read_text())
 
     def server_pids(self) -> list[int]:
         """Each server is several processes, and nothing else runs on the routers."""
