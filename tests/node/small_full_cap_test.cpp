@@ -44,7 +44,7 @@ class SmallFullCap : public testing::Test {
       std::vector<PacketHeader> packets(count(random_));
       for (PacketHeader& packet : packets)
         packet = packet_to(1, kLengths[random_() % kLengths.size()], kBusy);
-      if (time % 20ms == 0s) packets.push_back(packet_to(1, quiet_length, kQuiet));
+      if (time % 20ms == 0s) packets.emplace_back(packet_to(1, quiet_length, kQuiet)).tcp_flow = quiet_flow_;
       plane_.batch([&] { return server_.now; }, packets);
       server_.control();
     }
@@ -59,6 +59,7 @@ class SmallFullCap : public testing::Test {
   Server server_{2};
   Plane plane_{server_.coordinator.worker(0)};
   std::mt19937_64 random_{1};
+  TcpFlow quiet_flow_ = kNotTcp;
   double load_ = 0;
   double use_ = 0;  // Of the slice.
 };
@@ -83,6 +84,17 @@ TEST_F(SmallFullCap, HoldsNoPacketWhileTheServerIsStrainedAndSparesAQuietAddress
   play(1s);
   play(1s);
   EXPECT_EQ(held_part(), 1) << "the strain has ended";
+}
+
+TEST_F(SmallFullCap, KeepsItsQueueOnAStrainedServerWhileItHasAnyTcp) {
+  make_full(3);
+  quiet_flow_ = kSomeTcpFlow;
+  play(2s);
+  for (int i = 0; i < 7; ++i) {
+    press();
+    play(1s, 1500);
+    EXPECT_GT(held_part(), 0.5) << "second " << i;
+  }
 }
 
 TEST_F(SmallFullCap, GetsItsQueueBackForPacketsThatItsLaneIsTooShallowFor) {

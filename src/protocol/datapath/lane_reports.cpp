@@ -39,6 +39,12 @@ void Lanes::read_arrivals(Instant now) {
     if (arrival.is_tcp)
       gate.lane.tcp_packet_bytes =
           mean_with(gate.lane.tcp_packet_bytes, static_cast<float>(std::max(1U, arrival.length)));
+    // Beside a flood, TCP that meets no queue falls into timeouts and stays there.
+    if (arrival.is_tcp && gate.lane.is_small && gate.allowance.is_lent()) {
+      gate.lane.too_shallow_at = now;
+      close(now, gate);
+      publish(now, gate);
+    }
     const auto bytes = static_cast<double>(arrival.bytes);
     if (gate.lane.screens && gates_.has_pool(gate) && !gate.slice_is_all) gate.unasked_demand += bytes;
     if (gate.allowance.is_lent() ? gate.lane.is_small : gate.lane.screens)

@@ -262,6 +262,8 @@ float Policer::count_demand(Instant now, const Path& path, Gate& gate, Packet& p
   gate.lane.packet_bytes += (static_cast<float>(packet.length) - gate.lane.packet_bytes) / 32;
   gate.lane.note_length(now, packet.length);
   gate.tcp.count(now, packet.length, packet.precedence.is_tcp, gate.shaper);
+  if (packet.precedence.is_tcp && gate.lane.is_small && !gate.allowance.is_lent())
+    gate.lane.too_shallow_at = now;  // See Lanes::read_arrivals().
   if (gate.addresses != nullptr) gate.addresses->count_offered(gate.last_key, bytes);
   if (gate.addresses != nullptr && gate.lane.screens) gate.addresses->publish(gate.last_key);
   gates_.count_demand(now, gate, bytes, now);
