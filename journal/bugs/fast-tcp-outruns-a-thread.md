@@ -1,15 +1,14 @@
-# fast-tcp-outruns-a-thread: TCP between two addresses gets 8 to 10 Gbps of a full cap
+# fast-tcp-outruns-a-thread: one thread holds only 8 to 10 Gbps of TCP
 
 **Open.** Found while [TCP on large caps](../fast-tcp.md) was measured.
 
-**How it shows.** Under a cap of 10 Gbps on one attached router, 8 or 64 CUBIC flows got 85 to 99% of what `tbf` gave
-them. It depended on how busy the machine was.
+**How it shows.** On a router with eight cores, and so one thread, 8 or 64 CUBIC flows got 81 to 92% of what `tbf` gave them
+under a cap of 10 Gbps. Four threads gave eight flows 99%.
 
-**Cause.** A packet that waits is copied through a TAP, and all packets between two addresses take the same thread. That
-thread carried 8 to 10 Gbps, while it also ran both hosts' TCP. After a second of being too slow it gives up the queue for
-5 s. The lane then drops what overflows: 64 flows got about 9 Gbps and sent 1 to 2% again, or 7% with BBR.
+**Cause.** A packet that waits is copied through a TAP and back. Connections are spread over the threads, but one connection
+has one thread. After a second of being too slow, the server gives up the queue for 5 s. The lane then drops what overflows.
 
-**What would mend it.** Spread connections over the threads by their ports, and read packets straight into the memory that
-holds them. Above 12 Gbps on one worker, its 30 MB are also less than 20 ms.
+**What would mend it.** More threads by default, whose cost when idle has not been measured, or
+[holding packets in the kernel](../tcp-at-true-rates.md#the-copy-through-the-tap).
 
 **Test.** `FastTcp.KnownIssue*` shows the loss without a queue.

@@ -1,24 +1,13 @@
-# Open: a fast UDP flow beside TCP leaves a large cap half used
+# A fast UDP flow beside TCP left a large cap half used
 
 **Found by** an independent tester of [fast TCP](../fast-tcp.md) (a model). Release 0.5.0 has it.
 
-**How it showed.** Eight CUBIC flows filled a cap of 2 Gbps on one attached router. Then UDP joined them for 4 s, in
-packets of 1,428 bytes. The router, both hosts and the allocator shared four cores. Each row is one run.
+**How it showed.** Eight CUBIC flows filled a cap of 2 Gbps on one attached router. When 1.2 Gbps of UDP joined them, whole
+seconds held 42 to 53% of the cap, and the UDP lost nearly half. `explain` said `full socket` and `not sent`.
 
-| release | UDP's address | UDP sent | whole seconds beside it | UDP lost |
-| --- | --- | --- | --- | --- |
-| 0.6.0 | the same | 1.17 Gbps | 42 to 51% of the cap | 47% |
-| 0.6.0 | another | 1.15 Gbps | 51 to 53% | 43% |
-| 0.5.0 | the same | 0.77 Gbps | 28 to 67% | 47% |
-| 0.5.0 | another | 0.61 Gbps | 23 to 38% | 45% |
+**Cause.** The UDP went through TCP's queue, and so through a thread that could not carry it. It got there
+[in four ways](../tcp-at-true-rates.md#udp-beside-tcp).
 
-The cap held, and the bills were exact. `explain` called the drops the provider's: `full socket` and `not sent`.
+**Fix.** TCP leaves the top of its lane to other traffic, which is decided on its own core.
 
-**Cause.** It is only partly traced. `full socket` means that the daemon could not read its TAP in time, so the UDP was
-going through the daemon, and not being decided in the kernel. Probably TCP fills the lane, the UDP that overflows it goes
-to the daemon, and the rest of its flow must follow to stay in order. A thread that never catches up never hands the flow
-back. With more cores the limit may be higher.
-
-At 60 Mbps, UDP beside such TCP lost 2 to 3%, and stayed in order.
-
-**Test.** None yet.
+**Tests.** `FastTcp.*Udp*`, and `scripts/bench-tcp --only mixed`.
