@@ -654,3 +654,10 @@ a relay share the cap. A second reader noticed that the marks had been left out 
 | --- | --- | --- |
 | `RealSliceThreads.AllButOneKeepTheirPriority` | It is gone | It held the opposite of the [new rule](no-cliff.md#the-second-round) |
 | `RealSliceThreads.GoAheadOfALargeFleet` | As `GoAheadOfServers`, it asks for niceness -10 in place of -5, with any roster | The same |
+
+## With TCP beside UDP
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `FastTcp.PacedSenderThatFillsItsSlice*` | It sends at the whole slice for 250 ms and just under it for 750, in place of 500 each. Its assertions stand | Its scene is a lane that is drawn down, with no queue. TCP now leaves the top 1.5 ms of its lane to other traffic, so the old scene had five packets waiting in place of one. Nothing is dropped, and the rate is the same |
+| `FastTcp.UdpThatHasOnceHadToWait*` | Its burst has 800 packets in place of 400 | It was new, and had never passed: 400 did not set its scene |

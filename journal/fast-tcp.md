@@ -26,7 +26,7 @@ packet's chance to be sampled follows its length. That holds only up to 1,500 by
 
 **"No slice, and 7.9 Gbps from the pool"** had two causes. Step 4 really cuts the slice. But `explain` also takes the slice
 at the instant when a second ends, and calls the rest of that second's bytes the pool's. In one trace it said that 9.05 Gbps
-came from the pool, of a run that ended on a slice of the whole cap. That is not mended.
+came from the pool, of a run that ended on a slice of the whole cap. That was [mended later](bugs/explain-credits-the-pool.md).
 
 **The wrong guess** was that the 4 ms of a full lane were too shallow. One flow met no such lane where it lost its packets.
 
@@ -90,6 +90,8 @@ each flow, so many small flows gain nothing over one. The call went from 96% to 
 pings of the download's address went from 5% lost to none.
 
 ## For one policer, and the rest of TCP
+
+[The next entry](tcp-at-true-rates.md) takes up most of these.
 
 - **A queue can be a delay line in front of the policer.** "Try, and wait if there is no room, until too old" needs no
   rate, no length and nothing shared between workers. Ranks still work, as they apply at the bucket. So the pure function

@@ -21,7 +21,7 @@ now. It still lacks Linux's test of trains of acknowledgements, and BBR's search
 | Reports say that demand is TCP. Such flows share half of a cap's room, not at most their own rate again, and a sole carrier gets all of it | Seed 39: 55% of the shaper, and then 98%. The next two rows came in between, and were not run apart on it |
 | A report of silence says so too, and the sole carrier keeps the cap | Seed 68, one flow at 100 ms: 87%, then 100%. The codec had left the new field out of such reports |
 | Demand is averaged over four times the longest recent pause, and a pause so long is no end | 40 seeds of CUBIC at 3 Gbps and 20 or 100 ms: three misses, then two, and the worst went from 78% to 86%. A fixed 25 ms did no better, and would slow every move |
-| A router's thread holds 64 MB, and a simulated one any amount | Seeds 12 and 75, at 75 and 50 Gbps: 14% and 17% with 30 MB, and no miss without that limit |
+| A router's thread holds 64 MB, and a simulated one any amount | Seeds 12 and 75, at 75 and 50 Gbps: 14% and 17% with 30 MB, and no miss without that limit. The row above came in between |
 
 Five of seeds 0 to 119 [still miss](bugs/slow-start-outruns-its-slice.md). None breaks a promise, and the fullest second held
 100.2%. The family does not judge losses. In one trial of 80 seeds, with the 30 MB, 16 lost more than twice the shaper's and

@@ -2,6 +2,7 @@
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 #include "sim/trial.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -42,6 +43,12 @@ TEST(Downloads, AShortOneThatFitsTheDefaultSliceWaitsForNoFarOwner) {
   region.plan.conditions.delay = 15ms;
   region.add(0s, 0, {.round_trip = 500us, .link = mbps(10'000), .segments = 70});
   EXPECT_LT(region.longest_wait(), 1ms);
+}
+
+TEST(Downloads, KnownIssueASlowStartReachesALargeCap) {
+  const Trial trial = run_trial(random_plan(111, Family::kDownloads), {});
+  for (const Violation& violation : trial.violations) EXPECT_EQ(violation.check, "goodput");
+  known_issue::fails("slow-start-outruns-its-slice", [&] { EXPECT_TRUE(trial.violations.empty()); });
 }
 
 class DownloadSeeds : public testing::TestWithParam<std::uint64_t> {};
