@@ -152,5 +152,19 @@ TEST_F(SheddingThread, IsWholeWithinHalfASecondOfTheLoadsEnd) {
   EXPECT_FALSE(shedder_.is_active());
 }
 
+TEST(Shedder, CountsNothingAsDroppedByRulesThatMayHaveGone) {
+  Shedder shedder;
+  const ShedKey other{Direction::kEgress};
+  shedder.begin(Instant{0ms}, {});
+  for (int i = 0; i < 1000; ++i)
+    std::ignore = shedder.note(Instant{1ms}, 0ms, 1, Shedder::Sample{{}, 1, true});
+  ASSERT_TRUE(shedder.review(Instant{100ms}, {.is_behind = true, .drops = 9000}));
+  shedder.set_rules_since(Instant{101ms});
+  ASSERT_TRUE(shedder.review(Instant{200ms}, {.drops = 9000}));
+  ASSERT_TRUE(shedder.rules().empty());
+  EXPECT_NEAR(shedder.weight_of(Instant{199ms}, {}, other), 10, 0.1);
+  EXPECT_EQ(shedder.weight_of(Instant{201ms}, {}, other), 1);
+}
+
 }  // namespace
 }  // namespace tidegate

@@ -63,11 +63,15 @@ void Shedder::begin(Instant now, const Socket& socket) {
 
 // The filter goes by the first rule that fits, and looks at the destination first.
 double Shedder::weight_of(Instant came_at, ShedKey destination, ShedKey source) const {
-  const auto& weights = came_at < rules_since_ ? last_weights_ : weights_;
-  for (const ShedKey key : {destination, source}) {
-    if (const auto found = weights.find(key); found != weights.end()) return found->second;
-  }
-  return 1;
+  const auto by = [&](const auto& weights) {
+    for (const ShedKey key : {destination, source}) {
+      if (const auto found = weights.find(key); found != weights.end()) return found->second;
+    }
+    return 1.0;
+  };
+  if (came_at >= rules_since_) return by(weights_);
+  // The kernel may have had the new rules for long before their thread could say so.
+  return came_at < reviewed_at_ ? by(last_weights_) : std::min(by(last_weights_), by(weights_));
 }
 
 bool Shedder::note(Instant now, Duration age, double weight, const std::optional<Sample>& sample) {
