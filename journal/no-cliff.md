@@ -141,3 +141,22 @@ on a full machine.
   100 ms, and equal runs lost from 4 to 32%.
 
 ## What is left
+
+[The manual](../docs/performance.md#a-full-machine) has the guard's table, which took 394 s. It includes
+[the work on late nodes](late-nodes.md). The forwarded rate no longer collapses, and the region is whole within a second.
+**The order of the losses and the leases still miss their targets.** The heaviest load was 1.5 and 1.8 times what the
+region forwarded at best, so twice that was not reached. No allocator was starved by itself on real processes.
+
+1. **Groups with room lose 30% at 300%.** With small caps, their own packets then come near to filling the machine. In the
+   fleet they wait for tokens on servers that get a core too seldom. Such a server still empties its socket, so it sheds
+   nothing, and shedding by lateness failed.
+2. **A starved server** that has few packets loses most of them, and its lease. Its fixed costs are probably more than its
+   quota. That was not traced.
+3. **Allocators without privileges** get the time of one server for each slice thread, unless they have a session or
+   cgroup of their own. Small caps then forwarded 416,000 packets a second in place of 629,000.
+4. **The filter sheds more than it must** just past the full load. The final form was not timed there without it.
+5. **The time for a packet is unchanged:** 28 µs at the reference peak with the counters in, where the target is 15. The
+   shortfall there was 0.21%, and the smooth p99 21 ms. The profile is flat. Nearly every packet takes a `sendmmsg` of its
+   own, 456,000 for 511,000, since neighbours in a batch have different outlets. Fewer outlets for a sparse batch, or
+   io_uring, would save that, and `local_now()` reads three clocks, for 2% of the time.
+6. **Attached servers and the library** still give a batch one deadline.

@@ -10,4 +10,8 @@ told that it had lost 126 kB, and the flooded group's offered bytes were up to a
 **Fix.** A rule passes a random part of its packets. Each of those books the rest to its own groups, as `not_sent`. Only
 what the kernel counts as a lack of room is `full_socket`.
 
-**Tests.** `SheddingThread.ChargesWhatItsRulesDropToTheirOwnSources`.
+The tester then saw a flood's offered bytes doubled, once, while the host took 58% of the CPU. The likely cause is that the
+thread which sets the filter was held up before it noted the time, so unfiltered packets got the old rule's weight. Packets
+of that span now get the lesser weight, which can count too few. That run was not repeated.
+
+**Tests.** `SheddingThread.ChargesWhatItsRulesDropToTheirOwnSources`, `Shedder.CountsNothingAsDroppedByRulesThatMayHaveGone`.
