@@ -58,13 +58,14 @@ class PathGauge {
 
   // A frame has been acknowledged this long after that was due.
   void note_lateness(Instant now, Duration by) {
-    if (by > 0s && !has_lost_lately(now)) lateness_.note(now, std::min(by, 2 * tuning::kFarRoundTrip));
+    if (by > 0s && !has_lost_lately(now))
+      lateness_.note(now, round_trip_ + std::min(by, 2 * tuning::kFarRoundTrip));
   }
 
   // For so long the other end has lately left frames unread, as when it waits for a core. Round trips hide
   // that, as they time only the newest datagram that it has read.
   [[nodiscard]] Duration lateness(Instant now) const {
-    return std::clamp<Duration>(lateness_.at(now), 0s, 2 * tuning::kFarRoundTrip);
+    return std::clamp<Duration>(lateness_.at(now) - round_trip_, 0s, 2 * tuning::kFarRoundTrip);
   }
 
   // Either way.
@@ -91,6 +92,7 @@ class PathGauge {
   Duration delay_{};
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
+  // With the round trip, as a path that has grown longer looks like lateness until the mean has followed.
   lease::FadingPeak lateness_{kLongAgo, 100ms};
 
   std::shared_ptr<DatagramCount> count_;
