@@ -629,8 +629,8 @@ The author of [late-nodes](late-nodes.md) made these changes.
 
 | test | change |
 | --- | --- |
-| The checker of all lease tests, `Fleet::follow()` | A lease may now resume up to 200 ms after its end, as the rule has changed. The gap counts as part of the lease, so no proof of silence may touch it. A short lease still may not resume. `Lease.DoesNotGoOn*` tests the bound |
-| `FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore` | It passes, and is now `SwampedOwner.GetsOverThatFlood*`. The margin is thin: seeds 2 and 3 gave 92.2 and 90.1% |
+| The checker of all lease tests, `Fleet::follow()` | A lease may now resume up to 200 ms after its end, as the rule has changed. The gap counts as part of the lease, so no proof of silence may touch it, and each proof is checked again when the lease goes on. A short lease still may not resume. `Lease.DoesNotGoOn*` tests the bound |
+| `FloorKnownIssue.AFloodOnAnOwnerWithAnEighthOfACore` | It was a plain test for a while, but lies on the edge, at 88.5 to 92.2%. It is an expected failure again, with the same bound, on the first of 12 seeds that misses |
 | Two rules in `safety_rules.toml` | Their text follows `extend_lease()` |
 
 ## For the standby

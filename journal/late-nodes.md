@@ -104,6 +104,8 @@ threads, and spreading adds a copy, a parse and a wake-up. 0.3.0 took half the t
 - **A shorter queue at the pool for a late server,** and tokens for one that is overdue: no gain.
 - **Counting a late server as overdue later.** It halved the leases lost far past the limit, but hid a flapping server,
   whose cap then got 90% in place of 95.
+- **Lateness apart from the round trip.** A path that had grown longer counted twice, and two tests at 48 ms fell to 89.0 and
+  89.9%. The peak now includes the round trip, which is taken off as it is learnt.
 - **100 ms more for every token.** It did as well as the measured lateness, but ties up a pool for longer after each death.
 - **Unseating an owner sooner, the worse its grade.** A starved allocator's worst second rose from 88 to 91%, but stalls
   that all allocators share then unseated one.

@@ -36,7 +36,7 @@
 | The same at fixed prices, 4, 6, 8 and 10 times the usual | | 91, 86, 73 and 35% |
 | 1,000 servers, slowdown 1: the shortfall of all | 79% | 43%, in one run each |
 
-**Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`SwampedOwner.GetsOverThatFlood*`, which now just passes). So is one with 1,000 servers at 4 Gbps.
+**Still open.** An owner that is over four times too slow for 96 servers is saturated by frames and heartbeats alone (`FloorKnownIssue.AFloodOnAnOwner*`). So is one with 1,000 servers at 4 Gbps.
 Most of the lasting loss in that test was [a pool that did not make up for late timers](stalls-cost-the-floor.md). The bystander's mean is now about 92%, and its emptiest second about 81%.
 That second holds the flood's onset. The servers send for about 30 ms before the brake is tight, which is 400 ms of work for such an owner, with the repeats that its silence draws. In one seed of ten the owner fell behind again each second.
 
