@@ -27,6 +27,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [minimums](minimums.md): An address's minimum is set aside before the fair rate, and only the owner is configured with it.
 - [tcp](tcp.md): TCP gets a queue, its queue counts as demand, and sparse flows pass it.
 - [fast-tcp](fast-tcp.md): On large caps TCP waits in front of an open lane, which beat early drops and the control thread's queue.
+- [one-policer](one-policer.md): One integer function ranks packets everywhere, and a strained server drops for small full caps and floods where it reads them.
 - [tcp-at-true-rates](tcp-at-true-rates.md): A simulated sender that backs off, room for UDP above TCP, and what the copy through a TAP costs.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more. **Partly superseded** by [joint-datagrams](joint-datagrams.md).
