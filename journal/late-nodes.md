@@ -29,7 +29,7 @@ Drops were counted by their line of code, in a fleet of 64 servers and among 60 
 
 ## Late answers
 
-A lease now goes on if the answers to a heartbeat that was sent within it are read up to 200 ms after its end. Turns may
+A lease now goes on if the answers to its last heartbeat, sent within it, are read up to 200 ms after its end. Turns may
 then be 300 ms apart, which is the life of an echo. Before, it was 150 to 200.
 
 - **No owner has noticed.** The answers must show that a majority has counted the lease's heartbeats without a break of
@@ -106,6 +106,8 @@ threads, and spreading adds a copy, a parse and a wake-up. 0.3.0 took half the t
   whose cap then got 90% in place of 95.
 - **Lateness apart from the round trip.** A path that had grown longer counted twice, and two tests at 48 ms fell to 89.0 and
   89.9%. The peak now includes the round trip, which is taken off as it is learnt.
+- **Late answers to any heartbeat.** A server on a slow and lossy path then kept its lease too, and a new owner waited for
+  it: `ScriptedNewOwner.DoesNotWaitOutTheGrace*` had a second of 89.2%. The figures above are from before this was narrowed.
 - **100 ms more for every token.** It did as well as the measured lateness, but ties up a pool for longer after each death.
 - **Unseating an owner sooner, the worse its grade.** A starved allocator's worst second rose from 88 to 91%, but stalls
   that all allocators share then unseated one.

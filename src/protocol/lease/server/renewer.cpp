@@ -13,8 +13,11 @@ constexpr std::size_t kRememberedBeats = kLeaseLength / kHurriedGap;
 
 // Nobody can prove a lease over while a majority counts its heartbeats without a break. So their answers may
 // be read after its end, until the server may have pledged.
-bool may_renew(const LeaseTerms& terms, Instant now, Instant sent) {
-  return sent < terms.lease_until && now < terms.lease_until + kPledgeDelay;
+bool may_renew(const LeaseTerms& terms, Instant now, Instant sent, Instant last_beat) {
+  if (now < terms.lease_until) return true;
+  // With later heartbeats, it was the path that was slow, and such a lease only keeps a new owner waiting.
+  const bool was_unread = last_beat <= sent + 1us;  // Stamps round down.
+  return was_unread && sent < terms.lease_until && now < terms.lease_until + kPledgeDelay;
 }
 
 }  // namespace
@@ -204,7 +207,7 @@ void LeaseRenewer::forget_ballots() {
 // a new lease needs quick answers, and after a brief one, it needs nearly all of them too.
 void LeaseRenewer::judge_path(Instant now, Instant sent, bool counts, ReplicaState& replica_state) const {
   const Instant lease_until = context_.terms.lease_until;
-  const bool lasting = may_renew(context_.terms, now, sent) && now - lease_won_ > kLeaseLength;
+  const bool lasting = may_renew(context_.terms, now, sent, last_beat_) && now - lease_won_ > kLeaseLength;
   if (sent <= replica_state.recent.front() || (!lasting && now - sent > kMaxRoundTrip)) return;
   std::ranges::rotate(replica_state.recent, replica_state.recent.end() - 1);
   replica_state.recent.front() = sent;
@@ -249,7 +252,7 @@ void LeaseRenewer::extend_lease(Instant now, std::size_t counter, Instant sent,
     });
   };
   const Instant renewed_by = terms.lease_until - at_most(kLeaseLength);
-  const bool goes_on = may_renew(context_.terms, now, sent) && is_counted_since(renewed_by);
+  const bool goes_on = may_renew(context_.terms, now, sent, last_beat_) && is_counted_since(renewed_by);
   if (!goes_on && (now < terms.lease_until || !is_counted_since(kNever))) return;
   if (!goes_on) terms.lease = begin_lease(now);
   terms.lease_until = until;
