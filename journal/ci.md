@@ -58,3 +58,12 @@ The changes were made together, so their gains were not measured apart.
 **A start can wait for every core.** While a benchmark loaded 1.5 million elements into nftables in one step, one core ran no kernel worker for minutes. Every node that started meanwhile hung in `MADV_COLLAPSE`, which waits for all cores. It was called for each library, and is now called only for code that can fill a huge page. The path `nftables` of `scripts/bench-attached` still loads in one step, so run it alone.
 
 **Not done.** The monitor's glue is still tested on real processes, outside the simulator. A starved second excuses any floor of the next 15 s.
+
+## With the standby, the wire and plans
+
+| run | result |
+| --- | --- |
+| `c63cac91`, stopped after lint | Six findings, one of them a fuzz target that no longer compiled |
+| `8d39909b`, without lint and seeds, beside testers and builds | All network suites passed. Two lab runs were invalid, as their harness lost 0.25 and 1.2% of its packets. The record of formats lacked a constant. Three simulated floors were missed by under 3 points, each in one seed: see [late nodes](late-nodes.md) |
+
+Each author had run some hundreds of seeds and their own tests, but not all of `sim_test`, which takes minutes. The three misses showed only there.
