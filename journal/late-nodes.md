@@ -71,11 +71,12 @@ was stopped and continued by signals for 3 s. Each figure is one run. No second 
 
 | | before | after |
 | --- | --- | --- |
-| A server runs for 15 ms in 205: leases lost | 5, 2 | 2, 1, 3, 2; with its heartbeat first **0, 0, 1** |
+| A server runs for 15 ms in 205: leases lost | 5, 2 | 2, 1, 3, 2; with its heartbeat first 0, 0, 1; in the final form, while the rest of the machine was full, **2, 3** |
 | For 40 ms in 230, without the heartbeat first | 0, 0 | 1, 0 |
 | An allocator runs for 3 ms in 63: the worst second's shortfall meanwhile | 1.8, 10% | 11, 2.5% |
 
-The starved allocator cost no lease, and the second after that had under 1%. The last lost lease followed 423 ms without a
+**So it is not shown that a real server keeps its lease at such turns.** The starved allocator cost no lease, and
+the second after that had under 1%. One lost lease followed 423 ms without a
 heartbeat, for a cause that was not traced.
 
 ## Why the allocators' CPU did not fall
