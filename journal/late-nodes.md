@@ -120,3 +120,13 @@ threads, and spreading adds a copy, a parse and a wake-up. 0.3.0 took half the t
 - A server whose answers always wait for its next turn, over 150 ms away, cannot keep a new lease once it has lost one.
 - Asks that leave a turn late count as a backlog and not as demand, so their caps do not look full, and nothing is thinned.
 - With all three allocators at under a third of what they need, token traffic falls to a quarter.
+
+## A path that grows shorter
+
+Counting lateness from the mean round trip mended paths that grow longer, and broke those that grow shorter: after a slow
+spell of 110 ms, every server looked that late for a second. Lateness is now the lesser of both measures. `Lateness.*` tests each.
+
+It was found while tracing `zones` seed 183, which had a second of 89.9%. That second had two holes of known kinds: one of
+70 ms that [had come back each second](bugs/burst-returns-as-a-hole.md) since the slow spell, and one of 59 ms as
+[a better placed allocator took the shard](bugs/owner-change-floor.md). The seed passes now, but probably only because those
+no longer meet. Neither kind is mended. Whether such seconds have become more common was not measured on new seeds.

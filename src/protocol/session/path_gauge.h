@@ -58,14 +58,16 @@ class PathGauge {
 
   // A frame has been acknowledged this long after that was due.
   void note_lateness(Instant now, Duration by) {
-    if (by > 0s && !has_lost_lately(now))
-      lateness_.note(now, round_trip_ + std::min(by, 2 * tuning::kFarRoundTrip));
+    if (by <= 0s || has_lost_lately(now)) return;
+    by = std::min(by, 2 * tuning::kFarRoundTrip);
+    lateness_.note(now, by);
+    late_trip_.note(now, round_trip_ + by);
   }
 
   // For so long the other end has lately left frames unread, as when it waits for a core. Round trips hide
   // that, as they time only the newest datagram that it has read.
   [[nodiscard]] Duration lateness(Instant now) const {
-    return std::clamp<Duration>(lateness_.at(now) - round_trip_, 0s, 2 * tuning::kFarRoundTrip);
+    return std::max<Duration>(std::min(lateness_.at(now), late_trip_.at(now) - round_trip_), 0s);
   }
 
   // Either way.
@@ -92,8 +94,10 @@ class PathGauge {
   Duration delay_{};
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
-  // With the round trip, as a path that has grown longer looks like lateness until the mean has followed.
   lease::FadingPeak lateness_{kLongAgo, 100ms};
+  // The same with the round trip. A path that has grown longer looks late by the first, until the mean has
+  // followed, and one that has grown shorter by this.
+  lease::FadingPeak late_trip_ = lateness_;
 
   std::shared_ptr<DatagramCount> count_;
   std::uint32_t others_lost_ = 0;
