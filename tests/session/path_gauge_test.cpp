@@ -24,16 +24,30 @@ class Lateness : public testing::Test {
 
 TEST_F(Lateness, IsNotRaisedByAPathThatGrowsShorter) {
   exchange_for(1s, 100ms);
-  path.note_lateness(now, 20ms);
-  EXPECT_EQ(path.lateness(now), 20ms);
+  path.note_acknowledgement(now, 150ms);
+  EXPECT_EQ(path.lateness(now), 50ms);
   exchange_for(50ms, 1ms);
-  EXPECT_LE(path.lateness(now), 20ms);
+  EXPECT_LE(path.lateness(now), 50ms);
 }
 
-TEST_F(Lateness, EndsOnceTheMeanHasFollowedAPathThatGrowsLonger) {
+TEST_F(Lateness, IsNotRaisedByAPathThatGrowsLonger) {
   exchange_for(1s, 1ms);
-  path.note_lateness(now, 40ms);
-  exchange_for(200ms, 41ms);
+  exchange_for(5ms, 41ms);
+  path.note_acknowledgement(now, 41ms);
+  EXPECT_EQ(path.lateness(now), 0s);
+}
+
+TEST_F(Lateness, IsNoneForAReaderThatATokenWouldOutlast) {
+  exchange_for(1s, 1ms);
+  path.note_acknowledgement(now, tuning::kTokenLife);
+  EXPECT_EQ(path.lateness(now), 0s);
+}
+
+TEST_F(Lateness, IsNoneOnceALossHasShown) {
+  exchange_for(1s, 1ms);
+  path.note_acknowledgement(now, 100ms);
+  EXPECT_GT(path.lateness(now), 0s);
+  path.note_loss(now);
   EXPECT_EQ(path.lateness(now), 0s);
 }
 

@@ -149,8 +149,8 @@ void OrderedStream::label(wire::SliceMessage& message) {
 bool OrderedStream::acknowledge(Instant now, const wire::SliceFrame& frame) {
   const std::uint64_t before = acknowledged();
   if (sent_ > 0 && frame.acknowledged() > before) {
-    link_->path().note_lateness(now, now - outgoing_.front().first_sent - round_trip() - link_->leeway() -
-                                         tuning::kAcknowledgementDelay);
+    link_->path().note_acknowledgement(
+        now, now - outgoing_.front().first_sent - link_->leeway() - tuning::kAcknowledgementDelay);
     const std::size_t done = std::min<std::uint64_t>(sent_, frame.acknowledged() - before);
     for (std::size_t i = 0; i < done; ++i) link_->links_.bundler_.give_back(std::move(outgoing_[i].message));
     outgoing_.erase(outgoing_.begin(), outgoing_.begin() + static_cast<std::ptrdiff_t>(done));

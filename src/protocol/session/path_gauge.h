@@ -56,18 +56,20 @@ class PathGauge {
   [[nodiscard]] Duration delay() const { return delay_; }
   [[nodiscard]] Duration last_round_trip() const { return best_round_trip_ + delay_; }
 
-  // A frame has been acknowledged this long after that was due.
-  void note_lateness(Instant now, Duration by) {
-    if (by <= 0s || has_lost_lately(now)) return;
-    by = std::min(by, 2 * tuning::kFarRoundTrip);
-    lateness_.note(now, by);
-    late_trip_.note(now, round_trip_ + by);
+  // The datagram that it heard last has acknowledged a frame this long after that was sent, beyond the other
+  // end's own delays. What the path has just taken is no lateness, though the mean may not show it yet.
+  void note_acknowledgement(Instant now, Duration after) {
+    const Duration by = after - std::max(round_trip_, last_round_trip());
+    // Less than that costs no token, and comes from the jitter of any healthy path.
+    if (by > tuning::kTokenLife && !has_lost_lately(now))
+      lateness_.note(now, std::min(by, 2 * tuning::kFarRoundTrip));
   }
 
   // For so long the other end has lately left frames unread, as when it waits for a core. Round trips hide
   // that, as they time only the newest datagram that it has read.
   [[nodiscard]] Duration lateness(Instant now) const {
-    return std::max<Duration>(std::min(lateness_.at(now), late_trip_.at(now) - round_trip_), 0s);
+    if (has_lost_lately(now)) return 0s;  // A loss looks the same, until it has been counted.
+    return std::clamp<Duration>(lateness_.at(now), 0s, 2 * tuning::kFarRoundTrip);
   }
 
   // Either way.
@@ -95,9 +97,6 @@ class PathGauge {
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
   lease::FadingPeak lateness_{kLongAgo, 100ms};
-  // The same with the round trip. A path that has grown longer looks late by the first, until the mean has
-  // followed, and one that has grown shorter by this.
-  lease::FadingPeak late_trip_ = lateness_;
 
   std::shared_ptr<DatagramCount> count_;
   std::uint32_t others_lost_ = 0;
