@@ -68,6 +68,11 @@ Those pools owe 30 to 70 ms throughout their notice, and the other cap still rep
 | That, and no ask goes first | 14; 82 |
 | No token while the debt is over 26 ms | 12; 69 |
 
+**A notice that runs out.** A pool of jumbo packets never owed under 30 ms for long, so its shard moved as the notice ended, with a hole of 100 ms
+(`RandomJumboPacketsOnASmallCap` 12, 89.3%). The debt that may move now rises from 30 to 60 ms during the notice. That seed passes, and so do `storms` 552 and 2496, which had
+89.8 and 88.6%. **The gain is not shown:** 64 new redraws of the first had no miss with or without it, and 552 lost only a move's usual 85 ms, beside trains that are nearly
+huge. It passes because its move comes at another moment.
+
 ## An owner that the leader cannot hear
 
 **Found by** the simulator: `storms` 1277 on `c730922b`, where a small cap had a second of 73%.
