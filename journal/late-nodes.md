@@ -134,10 +134,10 @@ schedule. Each missed a floor in a fixed seed. The forms were tried in this orde
 | None at all | Five of the six `FullMachine.*` |
 | Beyond the path's last round trip | `shapes` 15304830, just under 90% |
 | The same, and none while the path loses datagrams | The same |
-| **The same, and only beyond a token's own slack of 30 ms** | Two storms of the first 2,500, and one redraw of jumbo packets: see [a notice that runs out](bugs/owner-change-floor.md#shards-that-move-with-no-fault) |
+| **The same, and only beyond a token's own slack of 30 ms** | Two storms of the first 2,500, and one redraw of jumbo packets: see [shards that move](bugs/owner-change-floor.md#shards-that-move-with-no-fault) |
 
-The last leaves a healthy region alone, and needs no new number. **The fixed seeds are weak evidence for it,** since the code
-was changed until they passed. Any change redraws the schedules, and the misses that were read were of known kinds. `zones` 183 had a hole of 70 ms that
+The last leaves a healthy region alone, and needs no new number. It was kept for that, and **does not pass the fixed seeds
+either.** Trying forms until one did would have proved nothing. Any change redraws the schedules, and the misses that were read were of known kinds. `zones` 183 had a hole of 70 ms that
 [came back each second](bugs/burst-returns-as-a-hole.md), and one of 59 ms as [another allocator took the shard](bugs/owner-change-floor.md).
 `storms` 130 had such a returning hole under [two full caps](bugs/two-full-caps.md). Neither kind is mended, and nobody has counted them on new
 seeds. The guard's figures on real processes are from the first form.

@@ -68,10 +68,17 @@ Those pools owe 30 to 70 ms throughout their notice, and the other cap still rep
 | That, and no ask goes first | 14; 82 |
 | No token while the debt is over 26 ms | 12; 69 |
 
-**A notice that runs out.** A pool of jumbo packets never owed under 30 ms for long, so its shard moved as the notice ended, with a hole of 100 ms
-(`RandomJumboPacketsOnASmallCap` 12, 89.3%). The debt that may move now rises from 30 to 60 ms during the notice. That seed passes, and so do `storms` 552 and 2496, which had
-89.8 and 88.6%. **The gain is not shown:** 64 new redraws of the first had no miss with or without it, and 552 lost only a move's usual 85 ms, beside trains that are nearly
-huge. It passes because its move comes at another moment.
+**Three fixed seeds miss for this, so `.ci/run` fails.** Each has a planned move in its second.
+
+| seed | second | what the move cost |
+| --- | --- | --- |
+| `RandomJumboPacketsOnASmallCap` 12 | 89.3% | About 100 ms. The move came 6.1 s after the repair, so probably as the notice ran out |
+| `storms` 552 | 89.8% | 85 ms, of which about 37 were handshakes, beside trains that are nearly huge |
+| `storms` 2496 | 88.6% | Not read. Its packets are jumbo, and it passed when its moves came at other moments |
+
+`751dc16b` let the debt that may move rise from 30 to 60 ms during the notice. Those three passed, but `storms` 271 then had 86.9% at a move, and 64 new redraws of the
+first had no miss with or without it. So it only redrew the schedules, and was undone. In 128 storms, moves are as many and as quick as at `c80b8e6f`.
+Not tried: greeting the heir before the move, so that only the debt is left to wait for; and counting misses on new seeds in both builds, to see whether they have become more common.
 
 ## An owner that the leader cannot hear
 

@@ -84,9 +84,7 @@ std::optional<OwnerLease> Proposer::take_change() {
 
 void Proposer::need_token_debt(Instant now, Duration debt, ShardSet in_shards) {
   if (debt > 0s) lending_ |= in_shards;
-  // A pool that never gets so low would otherwise move at whatever moment the notice ends.
-  const double waited = offer_planned_at_ == kNever ? 0 : to_seconds(now - offer_planned_at_);
-  if (to_seconds(debt) > to_seconds(kShortestTokenDebt) * (1 + waited / to_seconds(kLongestNotice)))
+  if (debt > kShortestTokenDebt)
     for_each_shard(in_shards, [&](ShardId shard) { long_debt_at_[shard] = now; });
   // A pool stands still until its raise is agreed. Where that is slow, one raise must do.
   if (debt > owner_lease_.token_debt && round_trip_ > kCloseRoundTrip) debt = kLongestTokenDebt;
