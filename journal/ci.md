@@ -65,5 +65,6 @@ The changes were made together, so their gains were not measured apart.
 | --- | --- |
 | `c63cac91`, stopped after lint | Six findings, one of them a fuzz target that no longer compiled |
 | `8d39909b`, without lint and seeds, beside testers and builds | All network suites passed. Two lab runs were invalid, as their harness lost 0.25 and 1.2% of its packets. The record of formats lacked a constant. Three simulated floors were missed by under 3 points, each in one seed: see [late nodes](late-nodes.md) |
+| `447c5c48`, stopped in its seeds | Lint and both demos passed, and 93 tests of 97. One lab run was invalid, as its harness lost 0.24%. [A shard's move](bugs/owner-change-floor.md#shards-that-move-with-no-fault) missed a floor. A fix of events broke a seed, and was undone. One test of a router's queues never saw its bystander reach 75%: that is not traced, and three more runs passed |
 
 Each author had run some hundreds of seeds and their own tests, but not all of `sim_test`, which takes minutes. The three misses showed only there.

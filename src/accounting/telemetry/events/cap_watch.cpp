@@ -138,9 +138,7 @@ bool CapWatch::turns_back(const Rates& rates) {
       if (!server || open.last != second - 1 || std::ranges::count(rates.unknown, *server) > 0) continue;
       returned_.push_back(*server);
       returned_at_ = second;
-      // The log has when it began, which may be long before this watch did.
-      const auto told = told_until_.find(id);
-      next_ = std::clamp(told != told_until_.end() ? told->second : 0, second - kLongestBacklog, next_);
+      next_ = std::clamp(open.since, second - kLongestBacklog, next_);
     }
   }
   if (next_ != second) ahead_ = next_;
