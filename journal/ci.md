@@ -68,3 +68,5 @@ The changes were made together, so their gains were not measured apart.
 | `447c5c48`, stopped in its seeds | Lint and both demos passed, and 93 tests of 97. One lab run was invalid, as its harness lost 0.24%. [A shard's move](bugs/owner-change-floor.md#shards-that-move-with-no-fault) missed a floor. A fix of events broke a seed, and was undone. One test of a router's queues never saw its bystander reach 75%: that is not traced, and three more runs passed |
 
 Each author had run some hundreds of seeds and their own tests, but not all of `sim_test`, which takes minutes. The three misses showed only there.
+
+The second checker's `outages` part broke once on a starved host, with a hold of 0.35 s and safe shares of 89.6%. It was not run again, nor traced. The package `tidegate-wire` has not been built, and its unit has not run.
