@@ -168,7 +168,7 @@ TEST_F(Shards, LeaveAReplicaOnASlowPathAndReturnWhenItIsMended) {
 
 class ShardsInDebt : public Shards {
  protected:
-  // Shard 0 is with a1, and is due to return to a0.
+  // Shard 0 is with a1, and is due to return to a0. All of a1's shards are in use, so it keeps none back.
   ShardsInDebt() {
     fleet.kill(kA0);
     fleet.run(1s);
@@ -178,6 +178,7 @@ class ShardsInDebt : public Shards {
 
   void run_in_debt(Duration span) {
     for (; span > 0s; span -= 100ms) {
+      fleet.need_token_debt(kA1, 1ms);
       fleet.need_token_debt(kA1, 100ms, 0b1);
       fleet.run(100ms);
     }
@@ -208,6 +209,21 @@ TEST_F(ShardsInDebt, MoveThoughSomeServerIsOutOfTouchInEverySecond) {
   EXPECT_THAT(counts(), ElementsAre(8, 8, 8));
 }
 
+TEST_F(Shards, InUseStayWithAnOwnerThatHasNoMoreOfThemThanItsPartUntilTheyFallIdle) {
+  fleet.kill(kA0);
+  fleet.run(1s);
+  fleet.start(kA0);
+  const Ballot before = fleet.owner_lease(1, 0).ballot;
+  for (int step = 0; step < 200; ++step) {
+    fleet.need_token_debt(kA1, 1ms, 0b111'1111'0000'0001);
+    fleet.run(100ms);
+  }
+  EXPECT_THAT(counts(), ElementsAre(7, 9, 8));
+  EXPECT_EQ(fleet.owner_lease(1, 0).ballot, before);
+  EXPECT_FALSE(fleet.owner_lease(1, 0).is_moving);
+  EXPECT_LT(until_owned({8, 8, 8}), 2s);
+}
+
 TEST_F(Shards, OfAllOfAnOwnersBallotsWaitForEachOther) {
   for (const NodeId replica : {kA0, kA2}) {
     fleet.kill(replica);
@@ -219,6 +235,7 @@ TEST_F(Shards, OfAllOfAnOwnersBallotsWaitForEachOther) {
   ASSERT_NE(fleet.owner_lease(1, 0).ballot, fleet.owner_lease(1, 23).ballot);
   ASSERT_TRUE(before[0] && before[23]);
   for (int step = 0; step < 50; ++step) {
+    fleet.need_token_debt(kA1, 1ms);
     fleet.need_token_debt(kA1, 100ms, 0b1);
     fleet.run(100ms);
   }

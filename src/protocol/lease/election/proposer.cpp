@@ -30,6 +30,7 @@ Proposer::Proposer(Instant now, const Context& context, Ballot ballot, ShardSet 
       owner_lease_{.shards = shards},
       token_debt_(quorum_),
       next_call_(now) {
+  lent_at_.fill(kLongAgo);
   long_debt_at_.fill(kLongAgo);
   set_quorum(context.quorum);
 }
@@ -51,9 +52,15 @@ void Proposer::plan_offer(Instant now, const Offer& offer, bool is_due) {
   if (!covers(last.shards, offer_.shards)) call_soon(now);
 }
 
+ShardSet Proposer::in_use(Instant now) const {
+  ShardSet found;
+  for_each_shard(shards(), [&](ShardId shard) { found[shard] = now - lent_at_[shard] < 1s; });
+  return found;
+}
+
 bool Proposer::may_move(Instant now, ShardSet shards) const {
   // Each move stops the pools, and no second can make up for two stops.
-  if ((shards & lending_).any() && now < inherited_at_ + kLongestTokenDebt + 1s) return false;
+  if ((shards & in_use(now)).any() && now < inherited_at_ + kLongestTokenDebt + 1s) return false;
   Instant long_debt_at = kLongAgo;
   for_each_shard(shards, [&](ShardId shard) { long_debt_at = std::max(long_debt_at, long_debt_at_[shard]); });
   return now - long_debt_at >= kDebtsShortFor || now - kLongestNotice >= offer_planned_at_;
@@ -83,9 +90,10 @@ std::optional<OwnerLease> Proposer::take_change() {
 }
 
 void Proposer::need_token_debt(Instant now, Duration debt, ShardSet in_shards) {
-  if (debt > 0s) lending_ |= in_shards;
-  if (debt > kShortestTokenDebt)
-    for_each_shard(in_shards, [&](ShardId shard) { long_debt_at_[shard] = now; });
+  for_each_shard(in_shards, [&](ShardId shard) {
+    if (debt > 0s) lent_at_[shard] = now;
+    if (debt > kShortestTokenDebt) long_debt_at_[shard] = now;
+  });
   // A pool stands still until its raise is agreed. Where that is slow, one raise must do.
   if (debt > owner_lease_.token_debt && round_trip_ > kCloseRoundTrip) debt = kLongestTokenDebt;
   if (token_debt_.need(debt)) call_soon(now);

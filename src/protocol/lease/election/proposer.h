@@ -47,6 +47,7 @@ class Proposer {
   // Call it again and again. Until the offer `is_due`, it only gives the pools notice.
   void plan_offer(Instant now, const Offer& offer, bool is_due);
   void note_inherited(Instant now) { inherited_at_ = now; }  // Its shards were offered to it.
+  [[nodiscard]] ShardSet in_use(Instant now) const;  // Its shards whose pools have lent in the last second.
   // Whether their pools have repaid their debts, or have had long enough.
   [[nodiscard]] bool may_move(Instant now, ShardSet shards) const;
   void call_soon(Instant now);
@@ -99,10 +100,10 @@ class Proposer {
   Ballot ballot_;
   Instant stood_at_;
   Instant inherited_at_ = kLongAgo;
-  ShardSet lending_;  // Their pools have lent under this ballot.
   Offer offer_;
   Instant offer_planned_at_ = kNever;
-  std::array<Instant, kMaxShards> long_debt_at_;  // When a pool last needed more than the shortest limit.
+  std::array<Instant, kMaxShards> lent_at_;       // When a pool last lent under this ballot,
+  std::array<Instant, kMaxShards> long_debt_at_;  // and last needed more than the shortest limit.
   bool leaving_ = false;
   std::vector<VoterState> voter_states_;
   bool seconded_;          // Another replica has promised `ballot_`, or there is no other.

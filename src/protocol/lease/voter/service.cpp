@@ -223,14 +223,22 @@ void LeaseService::judge_placement(Instant now) {
       is_eligible(now) && !is_unfit && !deafness_.is_last_resort(now) && now - close_at_ < kStillCloseFor;
 }
 
+// A move stops a shard's pools, which can cost a full cap its floor. That is worth it only if this replica has
+// more shards in use than its part of all. Otherwise those stay until they fall idle, and the others go.
 // All ballots go together, or a flow that pays caps in two of them would be stopped twice in a second.
 void LeaseService::make_offers(Instant now) {
   const lease::Ballots known = owners(now);
+  ShardSet kept;
+  for (const lease::Proposer& proposer : offices_.proposers()) kept |= proposer.in_use(now);
+  if (kept.count() * quorum_.voters() > all_shards_.count()) kept.reset();
+  const auto offer_of = [&](const lease::Proposer& proposer) {
+    return lineup_.offer(now, proposer.shards() & ~kept, known);
+  };
   const bool are_due = std::ranges::all_of(offices_.proposers(), [&](const lease::Proposer& proposer) {
-    return proposer.may_move(now, lineup_.offer(now, proposer.shards(), known).shards);
+    return proposer.may_move(now, offer_of(proposer).shards);
   });
   for (lease::Proposer& proposer : offices_.proposers())
-    proposer.plan_offer(now, lineup_.offer(now, proposer.shards(), known), are_due);
+    proposer.plan_offer(now, offer_of(proposer), are_due);
 }
 
 void LeaseService::yield_to_higher_ballots(lease::Proposer& proposer) {
