@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/group.h"
+#include "base/key_serial.h"
 #include "base/level.h"
 #include "base/node_id.h"
 #include "base/outage_policy.h"
@@ -68,6 +69,8 @@ struct Region : RegionLimits {
   std::vector<ReplicaEntry> replicas;
   std::vector<ReplicaEntry> next_replicas;
   std::map<NodeId, std::string> replica_zones;  // Only for operators.
+
+  KeySerials key_serials;
 
   Level level = kFirstLevel;  // At which nodes speak and write. It only rises.
   OutagePolicy outage_policy = OutagePolicy::kStop;

@@ -48,6 +48,9 @@ struct ReplicaOptions {
   // acknowledged. Turn it on once it has printed them. See journal/bugs/upgrade-hides-an-old-split.md.
   bool accepts_lost_writes = false;
 
+  bool has_keys =
+      false;  // Its messages are sealed, so a server's removal ends a key. A simulated one's are not.
+
   // What an earlier process had applied, by the machine's memory. It can only show that the disk is old.
   Index last_applied = 0;
 

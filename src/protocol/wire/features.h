@@ -30,4 +30,7 @@ inline constexpr Feature kNamedPortFaults{kThirdLevel};
 // Groups can be boosted and suspended, and a write that changes nothing takes no version: SIXTH_RULES.
 inline constexpr Feature kPassingStates{kThirdLevel};
 
+// Control traffic is encrypted, each server may have its own key, and removing a server revokes that.
+inline constexpr Feature kSealedTraffic{kThirdLevel};
+
 }  // namespace tidegate
