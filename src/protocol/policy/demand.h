@@ -24,6 +24,7 @@ struct Demand {
   double limit = 0;  // The rate that its packets' other caps let through: see JointLimit. 0 for none.
   bool pays_other_caps = false;          // Some of its packets have lately.
   bool is_tcp = false;                   // Mostly. So it pauses, and grows only while nothing holds it up.
+  float wanted = 0;                      // The slice that its windows need, or 0: see TcpGauge::want_more().
   double scatter = tuning::kFullPacket;  // See DemandEstimator. It is not reported.
   float guaranteed = 0;  // Of the rate, by minimums. The bands are of the rest, and known at the same times.
 

@@ -23,7 +23,8 @@ void TcpGauge::count(Instant now, double bytes, bool is_tcp, const Shaper& shape
   if (tcp_part_ < 1e-6F) tcp_part_ = 0;
   if (is_tcp && tcp_part_ > tuning::kFloorMargin) notable_until_ = now + tuning::kOverloadMemory;
   const double gap = to_seconds(std::min<Duration>(now - std::exchange(counted_at_, now), kWindow));
-  const double pause = gap < to_seconds(tuning::kLongestPlanGap) ? gap : 0;
+  const Duration longest_pause = wanted(now) > 0 ? tuning::kLongestDebt : tuning::kLongestPlanGap;
+  const double pause = gap < to_seconds(longest_pause) ? gap : 0;
   pause_ = static_cast<float>(std::max(pause, pause_ * (1 - gap / to_seconds(tuning::kOverloadMemory))));
   const double wait =
       to_seconds(std::min(std::max(shaper.wait(now, shaper.rate()), lane_wait), tuning::kTcpQueue));
@@ -49,6 +50,16 @@ void TcpGauge::count_waste(double gap, double bytes, double share) {
 
 double TcpGauge::pressure() const {
   return is_mostly_tcp() ? 1 + tuning::kTcpPressure * wait_ / to_seconds(tuning::kTcpQueue) : 1;
+}
+
+void TcpGauge::want_more(Instant now, double rate, double cap) {
+  const Instant until = now + tuning::kOverloadMemory;
+  // The last wish needs time to be met.
+  if (until < wanted_until_ + tuning::kBatchSpan) return;
+  const double more = std::min(cap, tuning::kSurgeRise * std::max<double>(rate, wanted(now)));
+  if (more <= tuning::kDensePackets * tuning::kFullPacket) return;
+  wanted_ = static_cast<float>(more);
+  wanted_until_ = until;
 }
 
 void TcpGauge::adapt(Limits& limits, double share, double cap) const {

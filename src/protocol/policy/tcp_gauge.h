@@ -29,6 +29,13 @@ class TcpGauge {
   // until all are alike.
   [[nodiscard]] double pressure() const;
 
+  // TCP is about to wait for a slice of `rate`, though the cap has room. Its windows come at the speed of its
+  // link, so its mean rate says nothing of the slice that it needs, and a wait ends its slow start for good.
+  // So it asks for a multiple, again and again, up to the `cap`. Slower flows are left to the pool.
+  void want_more(Instant now, double rate, double cap);
+  [[nodiscard]] float wanted(Instant now) const { return now < wanted_until_ ? wanted_ : 0; }
+  [[nodiscard]] Instant wanted_until() const { return wanted_until_; }
+
   // For a share that has nothing behind it to take what overflows. Rates are in bytes a second.
   void adapt(Limits& limits, double share, double cap) const;
 
@@ -42,6 +49,8 @@ class TcpGauge {
   float backlog_ = 0;
   float overflow_ = 0;  // That no lull has had a use for yet.
   float margin_ = 0;    // That the buffer needs beyond such a queue.
+  float wanted_ = 0;
+  Instant wanted_until_ = kLongAgo;
   Instant counted_at_ = kLongAgo;
   Instant notable_until_ = kLongAgo;
 };

@@ -104,6 +104,7 @@ void write(const Report& report, wire::SliceReport& out) {
   out.set_noise_thousandths(static_cast<std::uint32_t>(std::min(1.0, report.demand.noise) * 1000));
   out.set_limit(static_cast<float>(report.demand.limit));
   out.set_pays_other_caps(report.demand.pays_other_caps);
+  out.set_wanted(report.demand.wanted);
 }
 
 void write(Instant now, const Holding& holding, wire::SliceHolding& out) {
@@ -164,7 +165,8 @@ Report read(const wire::SliceReport& in) {
        {},
        within(in.limit(), 0, kHighestRate),
        in.pays_other_caps(),
-       in.is_tcp()},
+       in.is_tcp(),
+       static_cast<float>(within(in.wanted(), 0, kHighestRate))},
       static_cast<FairnessVersion>(in.fairness()),
       {held_share(in.reserve()), held_share(in.reserve_if_silent()), in.process(), read_queued_bytes(in)}};
 }
