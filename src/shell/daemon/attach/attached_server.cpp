@@ -33,14 +33,18 @@ absl::StatusOr<PortList> ports_of(const RegionFile& file, NodeId self) {
 }
 
 // A packet that waits costs as much as four that the kernel forwards. So one thread for eight processors
-// carries 3% of what those can.
+// carries 3% of what those can. But all TCP at a full cap waits, and one such cap can be too much for a
+// thread. So a small router has more, which sleep until they are needed.
 std::uint32_t count_threads(const RegionFile::Server& entry) {
   static_assert(RegionFile::kMostAttachedThreads == kMostTapThreads);
   constexpr std::uint32_t kProcessorsForEach = 8;
-  cpu_set_t processors{};
-  sched_getaffinity(0, sizeof processors, &processors);
-  const std::uint32_t wanted =
-      entry.threads != 0 ? entry.threads : CPU_COUNT(&processors) / kProcessorsForEach;
+  constexpr std::uint32_t kForOneFastCap = 4;
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  const std::uint32_t processors = CPU_COUNT(&allowed);
+  const std::uint32_t usual =
+      std::max(processors / kProcessorsForEach, std::min(processors / 2, kForOneFastCap));
+  const std::uint32_t wanted = entry.threads != 0 ? entry.threads : usual;
   return std::clamp<std::uint32_t>(wanted, 1, kMostTapThreads);
 }
 
