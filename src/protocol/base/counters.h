@@ -32,6 +32,7 @@ struct NodeCounters {
   std::uint64_t arp_passed = 0;
   std::uint64_t arp_limited = 0;
   LongTurns long_turns{};
+  std::array<std::uint64_t, 2> failing_paths{};  // No total: the peers that each network fails to reach now.
 };
 
 }  // namespace tidegate

@@ -9,7 +9,7 @@
 
 namespace tidegate {
 
-// A server's durable storage: a few small records, each known by a name that would do for a file, and each
+// A server's durable storage: a few records, each known by a name that would do for a file, and each
 // replaced whole. Like any disk it may come back empty or old, and it cannot tell that it is old.
 class ServerDisk {
  public:

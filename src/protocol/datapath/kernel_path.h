@@ -45,6 +45,9 @@ class KernelPath : public KernelCredit {
   // Whether it has memory for the cap yet. Until then the cap must have no lane, as its bucket will move.
   [[nodiscard]] virtual bool knows(CapId cap) const = 0;
 
+  // For the outage policy, should the daemon die.
+  virtual void note_slice(CapId cap, Share slice) = 0;
+
   // Starts reading what a recall will need.
   virtual void prefetch(CapId cap) const = 0;
 

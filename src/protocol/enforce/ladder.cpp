@@ -35,7 +35,7 @@ Instant Ladder::end_of(LeaseState state) const {
 
 Share Ladder::usable(LeaseState state, Share slice, Rate cap) const {
   if (state == LeaseState::kLeased) return slice;
-  if (state == LeaseState::kHeadless) return even;
+  if (state == LeaseState::kHeadless) return keeps_slices ? std::max(slice, even) : even;
   const Share most = std::min(slice, grace_share);
   if (state != LeaseState::kAlone) return most;
   // The owner keeps back this fraction of the cap, which may have been cut to the minimum meanwhile.

@@ -19,6 +19,7 @@ struct Ladder {
   Share grace_share = 0;  // No more than `even`, nor than the even share that the slices' owner knows.
   Share alone = 0;        // Of `min_cap`.
   Rate min_cap;
+  bool keeps_slices = false;  // See LeaseTerms.
 
   [[nodiscard]] LeaseState state(Instant now) const;
 
@@ -33,7 +34,7 @@ struct Ladder {
 
   [[nodiscard]] bool has_same_shares(const Ladder& other) const {
     return even == other.even && grace_share == other.grace_share && alone == other.alone &&
-           min_cap == other.min_cap;
+           min_cap == other.min_cap && keeps_slices == other.keeps_slices;
   }
 };
 

@@ -52,6 +52,7 @@ struct LeaseTerms {
   Instant vouched_until = kLongAgo;   // Nobody is headless before this: slices may pass the even share.
   Instant headless_until = kLongAgo;  // Nobody is vouched for before this: the even share is safe.
   Instant pledged_until = kLongAgo;   // This server does not vouch before this.
+  bool keeps_slices = false;          // While it is headless, by the operator's choice and against the caps.
 
   // A shorter lease within the lease, for the part of each slice above the even share. It never outlasts the
   // lease, and never resumes: the next has a higher identity, within a round trip if the server is healthy.

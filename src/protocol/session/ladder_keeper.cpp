@@ -74,6 +74,7 @@ void LadderKeeper::update(Instant now) {
   ladder_.alone = std::ranges::min(owners_, {}, &OwnersView::alone).alone;
   ladder_.vouched_until = terms_.vouched_until;
   ladder_.headless_until = terms_.headless_until;
+  ladder_.keeps_slices = terms_.keeps_slices;
   gates_.set_ladder(now, leaving_ ? Ladder{} : ladder_);
 }
 

@@ -33,4 +33,7 @@ inline constexpr Feature kPassingStates{kThirdLevel};
 // Control traffic is encrypted, each server may have its own key, and removing a server revokes that.
 inline constexpr Feature kSealedTraffic{kThirdLevel};
 
+// The outage policy `keep-slices`, which the release before would save as `stop`.
+inline constexpr Feature kKeptSlices{kThirdLevel};
+
 }  // namespace tidegate

@@ -94,19 +94,18 @@ bool write_all(int fd, std::string_view bytes) {
   return true;
 }
 
-absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path) {
-  constexpr std::size_t kLimit = std::size_t{16} << 20;
+absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path, std::size_t most_mib) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return errno_status("cannot open " + path.string());
   std::string contents;
   std::array<char, 16384> block;
-  while (contents.size() <= kLimit) {
+  while (contents.size() <= most_mib << 20U) {
     const ssize_t count = read(file.get(), block.data(), block.size());
     if (count < 0) return errno_status("cannot read " + path.string());
     if (count == 0) return contents;
     contents.append(block.data(), count);
   }
-  return absl::InvalidArgumentError(path.string() + " is larger than 16 MiB");
+  return absl::InvalidArgumentError(path.string() + " is larger than " + std::to_string(most_mib) + " MiB");
 }
 
 absl::Status write_private_file(const fs::path& path, std::string_view contents, Others others) {

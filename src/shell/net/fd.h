@@ -39,7 +39,8 @@ class Fd {
 [[nodiscard]] bool write_all(int fd, std::string_view bytes);
 
 // Refuses a file of over 16 MiB.
-[[nodiscard]] absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path);
+[[nodiscard]] absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path,
+                                                          std::size_t most_mib = 16);
 
 enum class Others : bool { kShutOut, kReadAsBefore };
 

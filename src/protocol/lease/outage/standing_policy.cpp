@@ -17,15 +17,16 @@ void StandingPolicy::update(Instant now, const Proofs& proofs) {
   updated_at_ = now;
   trying_since_ = proofs.wants_lease ? std::min(trying_since_, now) : kNever;
   const auto proved_until = [&proofs](OutagePolicy policy) {
+    if (policy == OutagePolicy::kKeepSlices) return proofs.lease_until;
     return policy == OutagePolicy::kEvenShares ? proofs.even_share_until : proofs.uncapped_until;
   };
   // A server that starts, or wakes from a pause, in a sound region has its lease before it has tried this
   // long.
   const bool has_tried = proofs.wants_lease &&
                          now >= std::max(trying_since_ + kGraceLength - kLead, proofs.earlier_process_done);
-  const OutagePolicy allowed = proofs.trusts_table ? policy_ : OutagePolicy::kStop;
-  if (allowed != OutagePolicy::kStop && has_tried && now + kLead >= proved_until(allowed)) {
-    assumed_ = allowed;
+  allowed_ = proofs.trusts_table ? policy_ : OutagePolicy::kStop;
+  if (allowed_ != OutagePolicy::kStop && has_tried && now + kLead >= proved_until(allowed_)) {
+    assumed_ = allowed_;
     // A little at a time, so that it ends soon after a lease, and in the kernel of a daemon that has died.
     assumed_until_ = now + kLongestPledge;
   }

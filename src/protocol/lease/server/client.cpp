@@ -116,8 +116,10 @@ void LeaseClient::settle(Instant now) {
                        .earlier_process_done =
                            terms.lease == 0 ? pledge_gate_.seeks_from() + lease::kPledgeLength : kLongAgo,
                        .uncapped_until = std::max(even_share_until, current_until()),
-                       .even_share_until = even_share_until});
+                       .even_share_until = even_share_until,
+                       .lease_until = terms.lease_until});
   context_.policy_in_use = policy_.in_use(now);
+  terms.keeps_slices = context_.policy_in_use == OutagePolicy::kKeepSlices;
   terms.headless_until = std::max(terms.headless_until, policy_.even_share_until());
   has_had_even_share_ |= now < terms.headless_until;
   terms.uncapped_until = is_active() ? std::max({terms.lease_until + kGraceLength, terms.headless_until,

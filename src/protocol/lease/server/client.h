@@ -50,6 +50,9 @@ class LeaseClient {
   [[nodiscard]] std::uint64_t recorded_version() const { return record_.least_version(); }
   [[nodiscard]] bool must_redo_changes(Instant now) const;
   void abandon_recorded_changes() { record_.abandon_changes(); }
+  [[nodiscard]] bool is_record_whole() const {
+    return record_.guarantees(recorded_version()) && record_.may_redo_changes();
+  }
   [[nodiscard]] bool has_written_record() const { return record_.is_written(); }
 
   // Whether it has yet to forward by a table that is as new as its last process's.

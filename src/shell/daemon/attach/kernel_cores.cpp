@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include <fstream>
 #include "base/status.h"
 #include "net/clock.h"
 
@@ -21,6 +22,16 @@ Instant read_origin(clockid_t clock) {
 }
 
 }  // namespace
+
+// See time_namespaces(7). A kernel without them has no such file.
+bool shares_boot_clock() {
+  std::ifstream offsets("/proc/self/timens_offsets");
+  std::string clock;
+  for (std::int64_t seconds = 0, nanoseconds = 0; offsets >> clock >> seconds >> nanoseconds;) {
+    if (clock == "boottime") return seconds == 0 && nanoseconds == 0;
+  }
+  return true;
+}
 
 GracePeriod::GracePeriod(std::span<const CoreMemory> cores) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -49,6 +60,7 @@ void KernelCores::turn(absl::FunctionRef<bool(bool has_reminders)> trusts_clock)
   shared_.wall_origin = wall_origin;
 
   follow_clock();
+  shared_.has_passed_as_orphan.update(false);
   prepare();
   active_.clear();
   for (CoreMemory& core : program_.cores) {
@@ -65,6 +77,12 @@ void KernelCores::follow_clock() {
   const Instant now = local_now();
   shared_.boot_origin = read_origin(CLOCK_BOOTTIME);
   shared_.turned_at = now;
+}
+
+void KernelCores::note_slice(CapId cap, Share slice) {
+  if (knows(cap))
+    pages_.state(cap).slice.update(std::int64_t{std::min(slice, kWholeCap)} * CapState::kWholeSlice /
+                                   kWholeCap);
 }
 
 void KernelCores::recall(CapId cap) {

@@ -28,11 +28,15 @@ class GracePeriod {
   std::vector<std::pair<const CoreMemory*, std::uint64_t>> busy_;  // With their steps at the start.
 };
 
+// Whether the programs and this process read the same CLOCK_BOOTTIME.
+[[nodiscard]] bool shares_boot_clock();
+
 // The control thread's side of the memory that it shares with the kernel.
 class KernelCores : public KernelPath {
  public:
   explicit KernelCores(const Program& program) : program_(program), shared_(*program.shared) {
     follow_clock();
+    shared_.shares_clock.set(shares_boot_clock());
   }
 
   // From now on, the cores pass nothing while a datagram on this socket is unread.
@@ -78,6 +82,7 @@ class KernelCores : public KernelPath {
   bool is_held_up() const override { return queues_.is_held_up(); }
   KernelQueue queue_of(CapId cap) const override { return queues_.queue_of(cap, forwarded(cap)); }
   void recall(CapId cap) override;
+  void note_slice(CapId cap, Share slice) override;
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
   void take_arrivals(std::vector<Arrival>& arrivals) override;
   void take_shadow_packets(absl::FunctionRef<void(const ShadowPacket&)> take) override;

@@ -76,12 +76,15 @@ enum Tap : std::uint8_t { kCuttingTap, kWholeTap, kTaps };
 
 // What the daemon and all cores know of one cap, beside its lane.
 struct alignas(16) CapState {
+  static constexpr std::uint32_t kWholeSlice = UINT16_MAX;
+
   std::atomic<std::uint32_t> recalls;  // Credit that was drawn before the last one is void.
 
   std::atomic<std::uint32_t> away;    // Its packets that have been handed over and have not come back.
   std::atomic<std::uint32_t> unread;  // The places that they take in the TAP's queue.
   Published<Tap> tap;                 // The TAP that those packets took.
   Published<bool> is_draining;        // Later packets are dropped instead, until these are back.
+  Published<std::uint16_t> slice;     // The last that the owner has granted. See bpf/orphan.h.
 };
 
 // Describes a packet on its way to the daemon. The frame has the index of this in an extra, outer VLAN tag.
@@ -230,7 +233,7 @@ class OwnFilter {
 // What the next daemon needs, beside the pages, to bill the last traffic of one that has crashed.
 struct UsageNotes {
   // Raise it with any change to this file, so that no other release misreads them.
-  static constexpr std::uint64_t kLayout = 0x7467'0000'0129;
+  static constexpr std::uint64_t kLayout = 0x7467'0000'012a;
 
   std::uint64_t layout;   // 0 until the daemon serves, and once nothing is left to bill.
   Duration collected_at;  // By CLOCK_BOOTTIME. Before the first, it is when the daemon began to serve.
@@ -310,7 +313,9 @@ struct SharedMemory {
   Published<bool> is_retired;        // The programs have been replaced, but on devices that have moved away.
   Published<bool> has_several_ports;
   Published<PrintNeed> print_need;
-  bool has_uplinks;  // The ports face outside. Otherwise they face the members.
+  Published<bool> shares_clock;          // The daemon is in no time namespace that shifts CLOCK_BOOTTIME.
+  Published<bool> has_passed_as_orphan;  // Since its last turn, and without a proof.
+  bool has_uplinks;                      // The ports face outside. Otherwise they face the members.
   std::uint32_t tap_threads;
   std::uint64_t stamp_key;
   OwnFilter own_filter;
@@ -365,6 +370,7 @@ struct LanePage {
   std::array<Bucket, kPageCaps> buckets;
   std::array<LaneTerms, kPageCaps> terms;
   std::array<CapState, kPageCaps> states;
+  std::array<std::atomic<std::int64_t>, kPageCaps> orphans_paid_until;  // See bpf/orphan.h.
 };
 
 // Only for the next daemon, as the UsageNotes are.
