@@ -20,6 +20,12 @@ namespace tidegate {
 // Exact, in the largest unit that needs at most three decimals. parse_cap() reads it back unchanged.
 [[nodiscard]] std::string to_string(Rate rate);
 
+// Reads a volume, bare or with a unit: `20TB`, `1.5 GB`, `512GiB`. Errors are as those of parse_rate().
+[[nodiscard]] absl::StatusOr<std::uint64_t> parse_bytes(std::string_view text);
+
+// Exact, in decimal units, as parse_bytes() reads it.
+[[nodiscard]] std::string bytes_to_string(std::uint64_t bytes);
+
 // Rounded to three figures, for people: `1.23 Gbps`.
 [[nodiscard]] std::string format_rate(double bits_per_second);
 

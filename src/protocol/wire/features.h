@@ -28,6 +28,7 @@ inline constexpr Feature kFarServersInDetail{kThirdLevel};
 inline constexpr Feature kNamedPortFaults{kThirdLevel};
 
 // Groups can be boosted and suspended, and a write that changes nothing takes no version: SIXTH_RULES.
+// They can also have quotas and tokens.
 inline constexpr Feature kPassingStates{kThirdLevel};
 
 // Control traffic is encrypted, each server may have its own key, and removing a server revokes that.
