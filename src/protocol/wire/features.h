@@ -24,6 +24,9 @@ inline constexpr Feature kCheckedColdStarts{kThirdLevel};
 // An owner's answer for `explain` names the servers that were too far from it, as strandings with key 0.
 inline constexpr Feature kFarServersInDetail{kThirdLevel};
 
+// Owners record outlines of their books on the replicas, if the region names zones.
+inline constexpr Feature kOutlines{kThirdLevel};
+
 // An attached server's heartbeats say in words what is wrong with its ports.
 inline constexpr Feature kNamedPortFaults{kThirdLevel};
 
