@@ -55,7 +55,7 @@ A server was cut off for 45 s, and dropped 5 s of a group's traffic meanwhile. N
 The watch now goes back to where it gave that server up, and reads on in order. It changes nothing that it has told: a second counts only for conditions whose last event is no later. So events still alternate, and each cap's times still rise. The late events are uncertain, and `traffic_unknown` keeps its span.
 It returns to the present at the first second that the server has lost, so one that crashed costs only a few sweeps.
 
-Present events wait meanwhile. That is why it goes back five minutes at most, which by the limit on sweeps takes 3 s among 96 servers and 30 s among 1,000. If the leader changes during that time, the rest stays unknown.
+Present events wait meanwhile. That is why it goes back five minutes at most, which by the limit on sweeps takes 3 s among 96 servers and 30 s among 1,000. A leader that is elected meanwhile [goes back too](election-cuts-a-look-back-short.md).
 
 The tests are `CutServer.ThatStaysAwayLong*` and `Conditions.AServerThatReturns*`. `RandomHistory` and `RandomFaults` pass unchanged.
 

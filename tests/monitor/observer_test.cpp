@@ -508,6 +508,22 @@ TEST_F(CutServer, ThatStaysAwayLongHasItsDropsToldAsItReturns) {
               ElementsAre(Episode{began * 1000, (began + 5) * 1000}));
 }
 
+TEST_F(CutServer, ThatStaysAwayThroughAnElectionHasItsDropsToldAsItReturns) {
+  telemetry::Line starved{.key = kFlood.key, .offered = 500, .cap = kFlood.cap};
+  starved.dropped[static_cast<std::size_t>(DropCause::kNoLease)] = starved.offered;
+  cut(server_id(0), true);
+  region.offer(server_id(0), starved);
+  run(5s);
+  region.stop_traffic();
+  run(100s);
+  leader = allocator_id(2);
+  run(100s);
+  cut(server_id(0), false);
+  run(3s);
+  EXPECT_THAT(logged(condition_id(wire::Condition::PROVIDER_DROPS, kFlood.key)),
+              ElementsAre(Episode{began * 1000, (began + 5) * 1000}));
+}
+
 // Only a0 runs.
 class Survivor : public Observers {
  protected:

@@ -173,6 +173,17 @@ TEST_F(Conditions, AServerThatReturnsLateAddsOnlyWhatFollowsEachCapsLastEvent) {
   EXPECT_THAT(logged(), ElementsAre("+5", "g2+27?", "g2-29?", "g1+5?", "g1-7?", "-69"));
 }
 
+TEST_F(Conditions, ALeaderThatIsElectedAsAServerReturnsLooksBackToo) {
+  pass(5);
+  away = {kServer};
+  pass(2, {{full(1)}});
+  pass(100);
+  away.clear();
+  elect();
+  pass(2 * kEasesAfter);
+  EXPECT_THAT(logged(), ElementsAre("+5", "g1+5?", "g1-7?", testing::StartsWith("-")));
+}
+
 TEST_F(Conditions, AServerThatReturnsWithoutItsRecordsCostsFewSweeps) {
   pass(1);
   away = {kServer};
@@ -277,6 +288,7 @@ class RandomHistory : public Conditions, public testing::WithParamInterface<int>
   TrueHistory history;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomHistory, testing::Range(0, 200));
+INSTANTIATE_TEST_SUITE_P(ElectionsInALookBack, RandomHistory, testing::Values(250, 498));
 
 TEST_P(RandomHistory, HasEveryEventTrueOrSaidToBeUncertain) {
   const bool has_absences = GetParam() % 2 == 0;

@@ -131,14 +131,16 @@ bool CapWatch::turns_back(const Rates& rates) {
   if (second < returned_at_) {
     if (std::ranges::all_of(returned_, [&](NodeId server) { return rates.passed.contains(server); }))
       next_ = returned_at_;
-  } else if (second > returned_at_ && last_unknown_ == second - 1) {
+  } else if (second > returned_at_) {
     returned_.clear();
     for (const auto& [id, open] : open_) {
       const std::optional<NodeId> server = node_of(id);
       if (!server || open.last != second - 1 || std::ranges::count(rates.unknown, *server) > 0) continue;
       returned_.push_back(*server);
       returned_at_ = second;
-      next_ = std::clamp(open.since, second - kLongestBacklog, next_);
+      // The log has when it began, which may be long before this watch did.
+      const auto told = told_until_.find(id);
+      next_ = std::clamp(told != told_until_.end() ? told->second : 0, second - kLongestBacklog, next_);
     }
   }
   if (next_ != second) ahead_ = next_;
@@ -187,8 +189,10 @@ void CapWatch::skip_to(Second second) {
 void CapWatch::see(ConditionId id, Second second, const CapRate& cap) {
   if (is_told(id, second)) return;
   const auto [entry, begins] = open_.try_emplace(id, Open{.since = second});
-  entry->second.last = std::max(entry->second.last, second);
-  entry->second.is_assumed = false;
+  if (Open& open = entry->second; second >= open.last) {
+    open.last = second;
+    open.is_assumed = false;
+  }
   if (!begins) return;
   wire::Condition condition = figures_of(cap, kind_of(id));
   condition.set_uncertain(is_about_a_cap(id) && last_unknown_ >= second - kEasesAfter);
@@ -217,7 +221,7 @@ void CapWatch::add_event(ConditionId id, Second second, wire::Condition conditio
   if (!is_about_a_cap(id) && !tells_unknown_) return;
   condition.set_kind(kind_of(id));
   condition.set_subject(subject_of(id));
-  wire::Event& event = unsaved_.emplace_back(Unsaved{.mark = next_}).event;
+  wire::Event& event = unsaved_.emplace_back(Unsaved{.mark = mark()}).event;
   event.set_unix_ms(second * 1000);
   *event.mutable_condition() = std::move(condition);
 }
@@ -236,7 +240,7 @@ std::optional<wire::Observations> CapWatch::report(const EventLog& log, std::siz
     event.set_serial(serial_of(subject_of(id)));
     event.set_group(name_of(event.serial()));
   }
-  report.set_final_until(std::max(resumed_at_, rest == unsaved_.end() ? next_ : rest->mark));
+  report.set_final_until(std::max(resumed_at_, rest == unsaved_.end() ? mark() : rest->mark));
   if (report.events().empty() && std::abs(report.final_until() - log.final_until()) < kMarkStep)
     return std::nullopt;
   return report;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <functional>
 #include <optional>
@@ -73,6 +74,9 @@ class CapWatch {
     wire::Event event;
     Second mark = 0;  // For a report that stops just before it.
   };
+
+  // It stays put during a look back, or a new leader would end the unknown span before events that need it.
+  [[nodiscard]] Second mark() const { return std::max(next_, returned_at_); }
 
   [[nodiscard]] bool is_told(ConditionId id, Second second) const;
   [[nodiscard]] bool awaits_a_server(const Rates& rates) const;
