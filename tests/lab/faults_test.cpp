@@ -21,6 +21,7 @@ scenario::Scenario background(Duration duration, std::uint64_t seed) {
 void expect_every_promise(const scenario::Scenario& made) {
   const LabRun run(made);
   const Program::Outcome outcome = run_tidegate(run.command());
+  SKIP_IF_STARVED(outcome, run.stolen);
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   const nlohmann::json report = run.report();
   EXPECT_EQ(report["costs"]["crashes"], 0) << outcome.output;

@@ -46,6 +46,7 @@ TEST(Hosts, TheirFilesAloneMakeARegionThatTheLabCanPlayOn) {
   const Program::Outcome outcome = program.finish();
   on_each_host("start");  // It must not lose track of the nodes that run.
   on_each_host("stop");
+  SKIP_IF_STARVED(outcome, run.stolen);
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   EXPECT_THAT(outcome.output, HasSubstr("Strict proof  lengthened by"));
   EXPECT_NEAR(run.report()["packets"]["received"].get<double>(), 3000, 400);

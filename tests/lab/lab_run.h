@@ -7,6 +7,14 @@
 #include "scenario/files.h"
 #include "scenario/script.h"
 #include "support/scratch_dir.h"
+#include "support/stolen_time.h"
+
+// Ends the test if the run is invalid only for the harness's own losses, and the host is measured to have
+// been starved. An exceeded cap or a crash gives exit code 1 even then, and fails.
+#define SKIP_IF_STARVED(outcome, stolen)                                           \
+  if ((outcome).exit_code == 2 && (stolen).has_starved() &&                        \
+      (outcome).output.find("INVALID RUN: the harness lost") != std::string::npos) \
+  GTEST_SKIP() << "the hypervisor took " << (stolen).worst() << " of a core's second\n" << (outcome).output
 
 namespace tidegate::lab {
 
@@ -26,6 +34,7 @@ struct LabRun {
   }
 
   ScratchDir dir;
+  StolenTime stolen;
 };
 
 // The processes with both texts in their command lines, whose words end with zeros.

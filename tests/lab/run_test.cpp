@@ -34,6 +34,7 @@ TEST(LabRun, AccountsForEveryPacketAndGivesTheSameReportFromItsRecords) {
   }
   const LabRun run(made);
   const Program::Outcome outcome = run_tidegate(run.command());
+  SKIP_IF_STARVED(outcome, run.stolen);
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   const nlohmann::json report = run.report();
   EXPECT_EQ(report["packets"]["sent"], 8000 + 800);
@@ -141,6 +142,7 @@ TEST_F(OwnRegion, TakesFaultsThroughAHook) {
   const LabRun run(made);
   const Program::Outcome outcome =
       play(run, "exec " TIDEGATE_PROGRAM " cluster fault --dir " + region.path().string() + " \"$@\"");
+  SKIP_IF_STARVED(outcome, run.stolen);
   // How much a busy machine delays the probes is not what this tests.
   ASSERT_TRUE(outcome.exit_code == 0 || run.report()["harness"]["path_jitter_ms"] == 10) << outcome.output;
   EXPECT_THAT(run.report()["broken_promises"], testing::IsEmpty());

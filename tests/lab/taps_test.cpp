@@ -50,6 +50,7 @@ TEST_F(Taps, AccountForEveryPacketOfAGroupOnTwoHosts) {
   Program first(tap_command("s0", sinks[0]));
   Program second(tap_command("s1-2", sinks[1]));
   const Program::Outcome outcome = run_tidegate(lab_command(run));
+  SKIP_IF_STARVED(outcome, run.stolen);
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   EXPECT_EQ(first.finish().exit_code, 0);
   EXPECT_EQ(second.finish().exit_code, 0);

@@ -317,7 +317,9 @@ class Queues(RouterTest):
                 held.send = lambda _: None
                 stalled = time.time()
                 time.sleep(1.5)
-                eventually(lambda: fullest_second(bystander, since=stalled) > 0.75 * CAP, 20)
+                with floor(self):  # A long look would hold up the senders, which are threads of this process.
+                    eventually(lambda: fullest_second(bystander, since=max(stalled, time.time() - 3))
+                               > 0.75 * CAP, 20)
                 speed_up("lan0")
                 eventually(lambda: backlog_of("lan0") < 100)
                 time.sleep(0.5)

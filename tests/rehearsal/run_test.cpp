@@ -19,9 +19,11 @@ nlohmann::json report_in(const ScratchDir& dir) {
 
 TEST(Rehearsal, PlaysEveryActOnOneMachine) {
   const ScratchDir dir;
+  const StolenTime stolen;
   const Program::Outcome outcome =
       run_tidegate({"lab", "rehearse", "--out", dir / "out", "--servers", "6", "--groups", "300", "--rate",
                     "4Gbps", "--cap-scale", "20", "--act-seconds", "3"});
+  SKIP_IF_STARVED(outcome, stolen);
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   for (const char* text : {"pause s5", "partition s4 from a0-2", "kill a", "no bytes of them crossed a wire"})
     EXPECT_THAT(outcome.output, HasSubstr(text));
@@ -52,9 +54,11 @@ TEST(Rehearsal, PlaysOnSeveralHosts) {
   std::list<Program> hosts;
   for (const char* ip : {"127.0.8.1", "127.0.8.2", "127.0.8.3"})
     hosts.emplace_back(std::vector<std::string>{"lab", "host", dir / "region", "--ip", ip, "--lab", lab});
+  const StolenTime stolen;
   const Program::Outcome outcome =
       run_tidegate({"lab", "rehearse", "--out", dir / "out", "--scenario", dir / "scenario", "--region",
                     dir / "region/cluster.json", "--listen", lab, "--workers", "2", "--allow-plain-http"});
+  SKIP_IF_STARVED(outcome, stolen);
   ASSERT_EQ(outcome.exit_code, 0) << outcome.output;
   for (Program& host : hosts) EXPECT_EQ(host.finish().exit_code, 0);
   const nlohmann::json report = report_in(dir);
