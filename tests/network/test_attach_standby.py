@@ -104,6 +104,19 @@ class Standby(RouterTest):
         self.expect_full_cap(full)
         self.expect_bill("egress", full)
 
+    def test_takes_over_from_a_thread_for_packets_that_hangs(self):
+        server, standby = self.router.await_standby()
+        with Flow(MEMBERS[0], 2 * CAP) as full:
+            with self.thread_paused("packets", process=server):
+                self.await_takeover(standby)
+                for thread in pathlib.Path(f"/proc/{server}/task").iterdir():  # Its tracer must see it end.
+                    with contextlib.suppress(ChildProcessError):
+                        os.waitpid(int(thread.name), WAIT_ALL)
+            since = time.time()
+            time.sleep(1.5)
+        self.expect_full_cap(full, since=since)
+        self.assertLessEqual(fullest_second(full), STRICT * CAP)
+
     def test_follows_changes_and_keeps_an_override_and_needs_no_file(self):
         self.router.await_standby()
         self.router.tidegate("group set acme --cap 10Mbps --wait")
@@ -152,6 +165,13 @@ class Standby(RouterTest):
         self.assertEqual(self.router.nodes["s0"].wait(30), 0)
         self.assertNotIn("tg-", run("ip link", "router"))
         run(self.router.node_command("detach"))
+
+    def test_a_stopped_one_is_woken_when_the_server_dies(self):
+        server, standby = self.router.await_standby()
+        os.kill(standby, signal.SIGSTOP)
+        os.kill(server, signal.SIGKILL)
+        self.await_takeover(standby)
+        eventually(self.router.is_leased)
 
     def kill_while_a_standby_loads(self):
         server, standby = self.router.await_standby()

@@ -48,7 +48,12 @@ void stand_for(pid_t server, const sigset_t& signals) {
       for (const pid_t child : children) kill(child, number == kWatchdog ? SIGKILL : number);
     }
     for (int result = 0, ended = 0; (ended = waitpid(-1, &result, WNOHANG)) > 0; children.erase(ended)) {
-      if (ended == server) exit_code = WIFEXITED(result) ? WEXITSTATUS(result) : 128 + WTERMSIG(result);
+      if (ended != server) continue;
+      exit_code = WIFEXITED(result) ? WEXITSTATUS(result) : 128 + WTERMSIG(result);
+      // Nobody is left to replace a stopped standby, and its devices and sockets bar a new start.
+      for (const pid_t child : children) {
+        if (child != ended) kill(child, SIGCONT);
+      }
     }
   }
   _exit(exit_code);
