@@ -117,6 +117,13 @@ class Standby(RouterTest):
         self.expect_full_cap(full, since=since)
         self.assertLessEqual(fullest_second(full), STRICT * CAP)
 
+    def test_without_one_such_a_server_is_unready_until_that_thread_wakes(self):
+        self.router.write_region(["lan0"], standby=False)
+        self.router.replace_server()
+        with self.thread_paused("packets"):
+            eventually(lambda: self.router.ask("readyz") == (503, "a thread that carries packets hangs\n"), 20)
+        eventually(self.router.is_leased)
+
     def test_follows_changes_and_keeps_an_override_and_needs_no_file(self):
         self.router.await_standby()
         self.router.tidegate("group set acme --cap 10Mbps --wait")

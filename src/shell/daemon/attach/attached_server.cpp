@@ -98,7 +98,11 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   attachment.start();
   for (Instant due = kLongAgo; !host.has_left();) {
     host.loop().run_once(due);
-    host.node().set_can_send(attachment.can_forward() && std::ranges::all_of(ports, &TapPort::is_whole));
+    const bool one_hangs =
+        std::ranges::count_if(ports, [now = local_now()](TapPort& port) { return port.hangs(now); }) > 0;
+    host.set_missed_duty(one_hangs ? "a thread that carries packets hangs" : nullptr);
+    host.node().set_can_send(!one_hangs && attachment.can_forward() &&
+                             std::ranges::all_of(ports, &TapPort::is_whole));
     if (const Duration past = attachment.take_unmarked_past(); past > 0s) host.monitor().doubt_bill(past);
     host.drive();
     kernel.turn(rule_out_pause);

@@ -27,6 +27,10 @@ constexpr Duration kCrowdedAfter = 20ms;
 constexpr Duration kLongestReturn = 10ms;
 constexpr Duration kReturnPoll = 20us;
 
+// As for the control thread's health. That turns every 10 ms or sooner.
+constexpr Duration kHangsAfter = 1s;
+constexpr Duration kLongestCountedTurn = 20ms;
+
 // The header names only the member's end.
 Address& member_of(TakenPacket& packet) {
   return packet.origin.toll.direction == Direction::kEgress ? packet.header.source
@@ -82,6 +86,7 @@ void TapPort::run(const std::stop_token& stop) {
   Instant next_device_check = kLongAgo;
   Instant next_clock_check = kLongAgo;
   while (!stop.stop_requested()) {
+    has_turned_.store(true, std::memory_order_relaxed);
     if (host_.reminders().nap_if_in_doubt()) continue;
     // A batch of their own, so that new packets do not share the short deadline of their tokens.
     release(local_now());
@@ -108,6 +113,12 @@ void TapPort::run(const std::stop_token& stop) {
     if (emptied && !worker_.has_releases()) sleep();
   }
   worker_.rest();
+}
+
+bool TapPort::hangs(Instant now) {
+  const Instant since = std::max(std::exchange(asked_at_, now), now - kLongestCountedTurn);
+  silence_ = has_turned_.exchange(false, std::memory_order_relaxed) ? 0s : silence_ + (now - since);
+  return silence_ >= kHangsAfter;
 }
 
 void TapPort::restore_taps() {

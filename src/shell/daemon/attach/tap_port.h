@@ -23,6 +23,10 @@ class TapPort {
   // False while a TAP is missing and cannot be made anew. Any thread may ask.
   [[nodiscard]] bool is_whole() const { return is_whole_; }
 
+  // Whether the thread has long stood still. The control thread asks in each turn, and only time in which
+  // that ran counts, so a pause of the whole process does not.
+  [[nodiscard]] bool hangs(Instant now);
+
  private:
   struct Leaving {
     TakenPacket packet;
@@ -77,6 +81,11 @@ class TapPort {
   std::vector<PacketHeader> headers_;
   std::vector<Decision> decisions_;
   std::vector<Leaving> leaving_;
+
+  // See hangs().
+  std::atomic<bool> has_turned_ = true;
+  Instant asked_at_ = kLongAgo;
+  Duration silence_{};
 
   std::jthread thread_;
 };

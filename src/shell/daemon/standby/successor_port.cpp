@@ -49,7 +49,7 @@ absl::Status SuccessorPort::open(const std::filesystem::path& directory) {
 }
 
 void SuccessorPort::turn(const Process& process, const Service& service) {
-  ++estate_->turns;
+  if (host_.missed_duty() == nullptr) ++estate_->turns;  // Otherwise its standby is to take over.
   const Instant now = local_now();
   if (estate_->stalls != 0 && now >= opened_at_ + kStallMemory) estate_->stalls = 0;
   const Duration watched = std::min(now - std::exchange(turned_at_, now), kLongestCountedTurn);
