@@ -143,8 +143,10 @@ class KnownIssuesOfIpsec(RouterTest):
         self.start()
         ends = ("customer", MEMBERS[0]), ("internet", BEYOND)
         sockets = [socket_on(*end, socket.SOCK_DGRAM) for end in ends]
+        time.sleep(2)  # Until the gap of the start has closed.
+        gap = self.gap_seconds()
         with Flow(MEMBERS[0], CAP / 100, sockets=sockets) as flow:
-            eventually(lambda: len(flow.times) > 50)
+            eventually(lambda: len(flow.times) > 50 and self.gap_seconds() > gap + 3, 30)
         inner, most_added = LENGTH + 20, 2 * 61  # For both fragments.
         eventually(lambda: self.billed("egress") > inner * flow.sent, 20)  # If not, it has gone.
         self.assertLessEqual(self.billed("egress"), (inner + most_added) * flow.sent)

@@ -44,11 +44,20 @@ bool has_returned(const Packet& packet, Frame& frame, bool is_port) {
   return exit.may_divert.get();
 }
 
+// An IPsec policy or an SRv6 route adds its headers with no device, so no hook has seen the length before.
+bool is_wrapped_without_device(const Frame& frame) {
+  constexpr unsigned kRoutingHeader = 43;
+  constexpr unsigned kEsp = 50;
+  return (frame.protocol == kEsp || frame.protocol == kRoutingHeader) && is_own(frame.header.source);
+}
+
 // Behind an uplink, the address after NAT comes before the one on the wire.
 Step take_unpaid(Packet& packet, Frame& frame) {
+  const bool has_grown = !shared().has_uplinks && is_wrapped_without_device(frame);
   Address& address = frame.member(incoming_end());
   const bool keeps_own = shared().has_uplinks && slot_of(address) != kNoGroup;
   if (!keeps_own && !read_unpaid_address(packet, address)) return Step::kDrop;
+  if (has_grown && is_member(slot_of(address))) ++shared().billing_doubts;
   prove_entrance(address, Stamp::on(packet));
   remove_stamps(packet);
   return Step::kCollect;
