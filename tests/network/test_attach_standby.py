@@ -121,7 +121,7 @@ class Standby(RouterTest):
         self.router.write_region(["lan0"], standby=False)
         self.router.replace_server()
         with self.thread_paused("packets"):
-            eventually(lambda: self.router.ask("readyz") == (503, "a thread that carries packets hangs\n"), 20)
+            eventually(lambda: self.router.ask("readyz") == (503, "a thread that carries packets hangs\n"))
         eventually(self.router.is_leased)
 
     def test_follows_changes_and_keeps_an_override_and_needs_no_file(self):
