@@ -661,3 +661,10 @@ a relay share the cap. A second reader noticed that the marks had been left out 
 | --- | --- | --- |
 | `FastTcp.PacedSenderThatFillsItsSlice*` | It sends at the whole slice for 250 ms and just under it for 750, in place of 500 each. Its assertions stand | Its scene is a lane that is drawn down, with no queue. TCP now leaves the top 1.5 ms of its lane to other traffic, so the old scene had five packets waiting in place of one. Nothing is dropped, and the rate is the same |
 | `FastTcp.UdpThatHasOnceHadToWait*` | Its burst has 800 packets in place of 400 | It was new, and had never passed: 400 did not set its scene |
+
+## On a starved host
+
+| test | what has changed | why |
+| --- | --- | --- |
+| Three tests of `test_attach_queues.py` with a bystander | Its wait for 75% is inside `floor()`, and each look reads only the last 3 s. The caps are judged as before | [Starved senders](ci.md#two-failures-that-were-the-hosts) did not offer that much |
+| `Faults.*`, and the other tests of the lab and the rehearsal that need a valid run | They are skipped if the harness's own loss is all that makes the run invalid, and stolen time was measured | The same rule as in `tests/network` |

@@ -70,3 +70,18 @@ The changes were made together, so their gains were not measured apart.
 Each author had run some hundreds of seeds and their own tests, but not all of `sim_test`, which takes minutes. The three misses showed only there.
 
 The second checker's `outages` part broke once on a starved host, with a hold of 0.35 s and safe shares of 89.6%. It was not run again, nor traced. The package `tidegate-wire` has not been built, and its unit has not run.
+
+## Two failures that were the host's
+
+**The bystander under 75%.** The test's senders are threads that make up for at most 10 ms of delay, so a host that takes their core also takes their traffic. That wait was a floor, but stood outside `floor()`.
+
+| the suite's cores | the bystander was offered, of its cap | it got, while the class stalled |
+| --- | --- | --- |
+| two, beside compilers | 103 to 117% | 82 to 88% in its best second, in five runs |
+| one, beside compilers | 90 to 108% | 75 to 80%, after up to 9 s, in three |
+| one, taken for 60 ms of every 105 by a real-time process | 57% | 54% on most seconds, and the test failed as in CI |
+
+The failed run of CI has no such figures, but another suite in it measured 0.47 s stolen from a core's second. The wait is now a floor, so the last row is invalid, and its cap is still judged. Three ordinary busy loops on the core did not make it fail.
+
+**Invalid lab runs.** The lab calls a run invalid if its own senders or sinks lose 0.1%, and its tests failed then. They now measure stolen time, and skip such a run only if a core lost a tenth of some second. The lab gives an exceeded cap or a crash the exit code 1 even in such a run, which still fails.
+So does a floor that is missed in a valid run. Other programs' time is no excuse there, as these tests have no PID namespace by which to tell it from the nodes'.

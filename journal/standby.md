@@ -123,7 +123,7 @@ all made took 255 and 174 ms, and the next standby was ready after 33 s.
   Touching the memory first, by small maps or by a mapping, took it to between 65 and 110 ms, and was dropped. With the server, its standby and
   the allocator on one core of 32, 30,000 groups cost eight such stalls, and the lease in 7 of 10 runs. So `bench-attached` waits for the standby.
   A page has 1.2 MB for each possible processor. The cure is smaller pages.
-- Only the control thread is watched. If a thread that carries packets hangs, full caps and TCP stop, and nobody takes over.
+- [A thread for packets that hangs](bugs/hung-packet-thread-stays-ready.md) costs 1.5 s. The threads that watch queues and devices are not watched.
 - A kill within 0.1 s of a large import leaves a gap of 1 s in the bill, though the bytes are exact.
 - Lanes open on demand and in the background, for about 200 ms with 30,000 groups. Until then the daemon carries those packets. What
   that loses at millions of packets a second was not measured.

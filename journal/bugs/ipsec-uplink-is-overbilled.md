@@ -15,3 +15,6 @@
 **What is left.** Packets that are cut only after their encryption have [a fix of their own](ipsec-fragments-are-overbilled.md). Fragments that come in are still billed as they leave, since the firewall may have put them together, which makes a packet longer too: `test_known_issue_bills_the_inner_length_of_fragments_*`, on a kernel with IPsec. By reading, so are packets whose encryption is offloaded together with their cutting. The last segment of an offloaded packet can be off by ESP's padding.
 
 **Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `ipsec_to_peer` in `test_attach_layouts.py`. One that comes in as fragments pays as it leaves, so its headers are still billed.
+
+That time is now a gap: the hook that collects a member's debt finds ESP or an IPv6 routing header from the router's own address. The expected failure above requires the gap, and was run on Debian's 6.12 in an emulator. The routing header was not run.
+The stamp has no room for the inner length. ESP in UDP, and the fragments of ESP, look like a member's own packets after NAT, so they have no gap. By reading, a member's own ESP behind NAT marks a sound bill if it pays on the way out.

@@ -14,6 +14,19 @@ ingress cap, and bills it.
 **What would mend it.** The program could ask whether the bridge has learnt the receiver. But a silent guest's frames are
 flooded too, and they must not pass a block. So it would have to know which guests are on which machine.
 
+**Tried: a gap,** whenever the bridge sends a member's unicast frame out of a second port. It is two lines in `joins_flood()`. Each row is one run of 8 s, with one frame a second.
+
+| the member is | the list | seconds of gap |
+| --- | --- | --- |
+| on another machine | `attach`, with two guests | 8 |
+| on another machine | `uplinks` | 0, as only the uplink's hook sees the frame |
+| a guest here, which the bridge has not learnt. Its bill is right | `attach` | 9 |
+
+A gap marks every group's bill. So one stranger's packet a second, for any stopped guest on the LAN, would mark all bills for good, and still leave the bytes in the wrong one. It was not kept.
+
+**No rule on one machine is exact.** Take a frame for a link address from which no guest has sent. In one history a guest here takes it, as a guest can name any address in its answers to ARP. In the other, a guest on another machine does so. The host sees the same, since a TAP does not tell what its guest discards.
+So it bills both, or gives the first guest free downloads, or drops what a silent guest is owed. `bridge link set dev TAP flood off` chooses the last, under `attach`.
+
 **Meanwhile,** have the switch keep link addresses for longer than the routers keep ARP entries, or block unknown unicast
 on the hypervisors' switch ports.
 
