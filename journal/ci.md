@@ -84,4 +84,4 @@ The second checker's `outages` part broke once on a starved host, with a hold of
 The failed run of CI has no such figures, but another suite in it measured 0.47 s stolen from a core's second. The wait is now a floor, so the last row is invalid, and its cap is still judged. Three ordinary busy loops on the core did not make it fail.
 
 **Invalid lab runs.** The lab calls a run invalid if its own senders or sinks lose 0.1%, and its tests failed then. They now measure stolen time, and skip such a run only if a core lost a tenth of some second. The lab gives an exceeded cap or a crash the exit code 1 even in such a run, which still fails.
-So does a floor that is missed in a valid run. Other programs' time is no excuse there, as these tests have no PID namespace by which to tell it from the nodes'.
+One test under a real-time process failed with the true `/proc/stat`, and was skipped with a made-up one that showed stolen time. A floor that is missed in a valid run still fails too. Other programs' time is no excuse there, as these tests have no PID namespace by which to tell it from the nodes'.
