@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "datapath/gate_table.h"
+#include "datapath/lanes.h"
 
 namespace tidegate {
 namespace {
@@ -43,10 +44,30 @@ void filter_pulse(Instant now, Gate& gate) {
   return fills_cap && gate.demand.lump() > tuning::kHugeLump * cap ? std::min(doubt, 0.5) : doubt;
 }
 
+// Whether its slice is about to delay its TCP, and more could be had.
+[[nodiscard]] bool is_held_up(Instant now, const GateTable& gates, const Gate& gate, const Lanes* lanes) {
+  if (!gate.tcp.is_mostly_tcp() || gate.fairness.full || !gates.has_pool(gate)) return false;
+  if (now < gate.raised_at + tuning::kBatchSpan) return false;  // The backlog is the old slice's.
+  if (!gate.allowance.is_lent()) return now < gate.asked_at + tuning::kSliceBurst;
+  const Bucket& bucket = lanes->buckets()[gate.cap];
+  return 2 * bucket.backlog(now) > bucket.depth();
+}
+
+// TCP that wants a slice has only paused, however silent it is.
+[[nodiscard]] double rate_to_tell(Instant now, const Gate& gate, double rate) {
+  return std::max(rate * gate.tcp.pressure(), gate.tcp.wanted(now) > 0 ? tuning::kFullPacket : 0);
+}
+
+[[nodiscard]] Instant next_look(const Gate& gate) {
+  const Instant silent_at = gate.demand.silent_at();
+  return silent_at == kNever && gate.told.wanted > 0 ? gate.tcp.wanted_until() : silent_at;
+}
+
 // Whether the owner would plan differently if it knew.
 [[nodiscard]] bool has_news(Instant now, const Gate& gate, double doubt) {
   if (gate.pulse.is_holding(now)) return false;
-  const double rate = gate.demand.rate() * gate.tcp.pressure();
+  if (gate.tcp.wanted(now) != gate.told.wanted) return true;
+  const double rate = rate_to_tell(now, gate, gate.demand.rate());
   const double told = gate.told.rate;
   const double slice = bytes_per_second(gate.allowance.slice(), gate.allowance.cap());
   if (!gate.has_own_slice && told == 0 && rate < tuning::kDefaultSliceUse * slice) return false;
@@ -133,7 +154,7 @@ GateTable::News GateTable::next_report(Instant now, ShardId shard) {
   if (has_news(now, *this, *gate, address_room_) || queued_.has_news(gate->cap)) {
     news.report = report(now, gate->cap);
   } else if (gate->told.rate > 0) {
-    silences_.wake(gate->cap, *gate, gate->demand.silent_at());
+    silences_.wake(gate->cap, *gate, next_look(*gate));
   }
   return news;
 }
@@ -148,7 +169,8 @@ Report GateTable::report(Instant now, CapId cap) {
 Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   const double before = gate.told.rate;
   gate.told = has_demand ? gate.demand.demand() : Demand{};
-  gate.told.rate *= gate.tcp.pressure();
+  gate.told.rate = rate_to_tell(now, gate, gate.told.rate);
+  gate.told.wanted = gate.tcp.wanted(now);
   // However unevenly TCP sends, it keeps a slice busy, and would leave a margin in the pool idle.
   gate.told.is_tcp = gate.tcp.is_mostly_tcp();
   if (gate.told.is_tcp) gate.told.noise = 0;
@@ -158,7 +180,7 @@ Report GateTable::tell(Instant now, Gate& gate, bool has_demand) {
   gate.told.limit = limit_of(now, gate);
   gate.told.pays_other_caps = gate.pays_other_caps(now);
   // A deadline in the past would look like a stall.
-  if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, gate.demand.silent_at()));
+  if (gate.told.rate > 0) silences_.wake(gate.cap, gate, std::max(now, next_look(gate)));
   return {gate.cap, gate.told, gate.fairness_version, queued_.tell(now, gate)};
 }
 
@@ -167,6 +189,10 @@ void GateTable::count_demand(Instant now, Gate& gate, double bytes, Instant arri
   gate.evenness.add(arrived, bytes, gate.demand.lump(), gate.shaper.rate());
   if (!gate.demand.add(arrived, bytes)) return;
   gate.demand.expect_swings(gate.tcp.pause());
+  if (is_held_up(now, *this, gate, lanes_)) {
+    gate.tcp.want_more(now, std::max(gate.shaper.rate(), gate.demand.rate()),
+                       bytes_per_second(kWholeCap, gate.allowance.cap()));
+  }
   queued_.note_traffic(gate);
   filter_pulse(now, gate);
   retune(now, gate);

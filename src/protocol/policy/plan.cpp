@@ -41,6 +41,11 @@ constexpr double kLongestLonePacket = 2 * kSmallestBuffer;
 // What it could send, if this cap had room for all.
 [[nodiscard]] double usable(const Demand& demand) { return demand.limit > 0 ? demand.limit : demand.rate; }
 
+// What its TCP asks for, beyond its mean rate.
+[[nodiscard]] double wish(const Claim& claim) {
+  return claim.reach == Reach::kNear ? std::max(0.0, claim.demand.wanted - claim.demand.rate) : 0;
+}
+
 // By how much the bar for a slice rises. Tokens cost more on a longer path, and slices if their moves are
 // slow. Only a cap that drops traffic loses by those moves, so there it is what passes that must be dense.
 [[nodiscard]] double cheapness_of_tokens(const Claim& claim) {
@@ -53,7 +58,7 @@ constexpr double kLongestLonePacket = 2 * kSmallestBuffer;
 // Only a dense flow shows its end quickly enough to be given a slice of a cap without room. One that is alone
 // need not show it: the first ask of another server takes its slice away.
 [[nodiscard]] bool is_dense(const Claim& claim, double cap) {
-  if (claim.is_alone) return true;
+  if (claim.is_alone || wish(claim) > 0) return true;
   if (claim.demand.rate == 0) return false;  // As most are, once the default slices have been recalled.
   if (claim.may_hop && claim.demand.rate < tuning::kCheapPackets * tuning::kFullPacket) return false;
   // Trains need the pool's long queue, however dear its tokens are. A token costs the cap its round trip, out
@@ -240,6 +245,8 @@ class Division {
       total_ += claim.demand.rate;
       (is_dense(claim, cap_) ? dense_ : thin_) += claim.demand.rate;
       if (claim.demand.is_tcp && is_dense(claim, cap_)) dense_tcp_ += claim.demand.rate;
+      wishes_ += wish(claim);
+      if (wish(claim) > 0) wishing_ += claim.demand.rate;
     }
     // While the pool is swamped, what it is asked for is a surer measure of the others than the estimate.
     const double unseen =
@@ -264,8 +271,11 @@ class Division {
     const double defaults =
         cap_ * to_fraction(situation_.unclaimed + situation_.least_slice * std::ssize(situation_.claims));
     const double needed = dense_ + tuning::kPoolReserve * thin_;
-    plan_.needs_defaults = situation_.least_slice > 0 && tuning::kPoolReserve * needed + defaults > capacity_;
-    const double shared = capacity_ - (plan_.needs_defaults ? 0 : defaults);
+    plan_.needs_defaults =
+        situation_.least_slice > 0 && tuning::kPoolReserve * needed + wishes_ + defaults > capacity_;
+    double shared = capacity_ - (plan_.needs_defaults ? 0 : defaults);
+    grant_wishes(std::max(0.0, shared - needed));
+    shared -= granted_ * wishes_;
     headroom_ = std::max(0.0, shared - needed) / 2 / std::max(1.0, dense_);
     // TCP sends its windows at the speed of its link, and ends its slow start for good if they have to wait.
     if (dense_tcp_ <= dense_ / 2) headroom_ = std::min(tuning::kMostHeadroom, headroom_);
@@ -305,6 +315,13 @@ class Division {
       plan_.slices[flow.claim - situation_.claims.data()].share =
           settle(*flow.claim, flow.slice, tuning::kFinestChange);
     }
+  }
+
+  // Where the `room` is short, the other flows keep enough of it to grow too.
+  void grant_wishes(double room) {
+    if (wishes_ == 0 || plan_.fairness.full) return;
+    const double others = tuning::kMostHeadroom * (dense_ - wishing_) + tuning::kSurgeRise * thin_;
+    granted_ = std::min(1.0, room / (wishes_ + others + tuning::kFarPart * capacity_));
   }
 
   // However low the estimates have sunk. The next huge train needs all of it too.
@@ -427,8 +444,10 @@ class Division {
     const double tightness =
         std::clamp((plan_.load - tuning::kNoLongerFull) / (1 - tuning::kNoLongerFull), 0.0, 1.0);
     const double kept = std::max(margin, tuning::kErrors * claim.demand.noise / 2) + tuning::kFinestChange;
-    return {settle(claim, fair * (1 + headroom_ - tightness * kept),
-                   (std::min(headroom_, tuning::kMostHeadroom) + tightness * kept) / 2)};
+    const double rate = fair * (1 + headroom_ - tightness * kept);
+    if (const double more = granted_ * wish(claim); more > 0)
+      return {settle(claim, rate + more, tuning::kFinestChange)};
+    return {settle(claim, rate, (std::min(headroom_, tuning::kMostHeadroom) + tightness * kept) / 2)};
   }
 
   // The slice for `rate`, unless the present one is within `tolerance` of it.
@@ -447,6 +466,9 @@ class Division {
   double total_ = 0;
   double dense_ = 0;
   double dense_tcp_ = 0;
+  double wishes_ = 0;
+  double wishing_ = 0;  // The demand of the flows that have those.
+  double granted_ = 0;  // The part of each wish.
   double thin_ = 0;
   double far_ = 0;  // What far servers are to pass.
   double least_far_rate_ = 0;
