@@ -120,6 +120,30 @@ TEST_F(FastTcp, PacedSenderThatFillsItsSliceAsksForMoreOfACapWithRoom) {
   EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
 }
 
+TEST_F(FastTcp, KnownIssuePacedSenderThatHasLongFilledItsSliceMeetsNoQueue) {
+  server.gates().advise(server.now, {kIn, 1, {}, /*slice_is_all=*/false});
+  run(500ms, {tcp(kOffloaded)});
+  run(500ms, {tcp(kOffloaded * 0.994)});
+  known_issue::fails("paced-tcp-keeps-a-queue", [&] { EXPECT_LE(worker.held(), 1); });
+  EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
+}
+
+TEST_F(FastTcp, OneWindowAsksForALargerSliceBeforeItWaitsAndKeepsAskingThroughPauses) {
+  const auto report = [&] { return server.gates().report(server.now, kIn).demand; };
+  server.gates().advise(server.now, {kIn, 1, {}, /*slice_is_all=*/false});
+  run(1ms, std::vector(2, tcp(kOffloaded)));
+  EXPECT_EQ(report().wanted, 0);
+  run(2750us, std::vector(2, tcp(kOffloaded)));
+  EXPECT_EQ(worker.held(), 0);
+  EXPECT_GT(report().wanted, 2 * kSliceBytes);
+  run(1s, {});
+  EXPECT_GT(report().wanted, 2 * kSliceBytes);
+  EXPECT_GT(report().rate, 0);
+  run(1100ms, {});
+  EXPECT_EQ(report().wanted, 0);
+  EXPECT_EQ(report().rate, 0);
+}
+
 TEST_F(FastTcp, OneReleaseIsShortHoweverMuchRoomAStallHasLeft) {
   run(15ms, std::vector(2, tcp(kOffloaded)));
   server.now += 10ms;

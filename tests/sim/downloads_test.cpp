@@ -45,8 +45,25 @@ TEST(Downloads, AShortOneThatFitsTheDefaultSliceWaitsForNoFarOwner) {
   EXPECT_LT(region.longest_wait(), 1ms);
 }
 
+TEST(Downloads, ASlowStartOnOneServerWaitsNoLongerThanAtAShaper) {
+  Downloaders region(mbps(10'000), 1, 900ms);
+  region.add(0s, 0, {.round_trip = 50ms, .link = mbps(25'000), .most_segments = 43, .segments = 40'000});
+  std::uint32_t shapers_us = 0;
+  for (const audit::PacketRecord& packet : shape_centrally(region.plan.scenario, region.plan.downloads))
+    shapers_us = std::max(shapers_us, packet.received_us - packet.sent_us);
+  EXPECT_LT(region.longest_wait(), 1us * shapers_us + 2ms);
+}
+
+TEST(Downloads, TheRoomThatOneHasTakenGoesToOtherServersTrafficWithoutALoss) {
+  Downloaders region(mbps(2000), 4, 1s);
+  region.add(0s, 0, {.round_trip = 20ms, .link = mbps(10'000), .most_segments = 43, .segments = 2500});
+  region.script.offer(0,
+                      {.start = 400ms, .end = 800ms, .rate = mbps(1000), .bytes = 1500, .servers = {1, 2}});
+  EXPECT_LT(region.longest_wait(), 20ms);
+}
+
 TEST(Downloads, KnownIssueASlowStartReachesALargeCap) {
-  const Trial trial = run_trial(random_plan(111, Family::kDownloads), {});
+  const Trial trial = run_trial(random_plan(66, Family::kDownloads), {});
   for (const Violation& violation : trial.violations) EXPECT_EQ(violation.check, "goodput");
   known_issue::fails("slow-start-outruns-its-slice", [&] { EXPECT_TRUE(trial.violations.empty()); });
 }
@@ -59,7 +76,7 @@ TEST_P(DownloadSeeds, GetAShapersGoodput) {
 }
 
 // Slow starts on a small part of a large cap, windows with pauses between them, and UDP beside CUBIC.
-INSTANTIATE_TEST_SUITE_P(Mended, DownloadSeeds, testing::Values(39, 68, 36));
+INSTANTIATE_TEST_SUITE_P(Mended, DownloadSeeds, testing::Values(39, 111, 68, 36));
 
 }  // namespace
 }  // namespace tidegate::sim
