@@ -125,7 +125,9 @@ void DemandEstimator::close_arrival() {
   const bool flood = rise_.seconds > to_seconds(tuning::kFloodProof) &&
                      rise_.bytes > threshold(tuning::kRiseLumps) && rise_.bytes > bytes_ / 2 &&
                      rise_.bytes > tuning::kFloodRise * rate_ * rise_.seconds;
-  if (flood || rise_.level > threshold(tuning::kRiseLumps)) restart(rise_);
+  // A window of TCP comes at the speed of its link, and a pause follows it.
+  if (flood || rise_.level > threshold(tuning::kRiseLumps))
+    restart({.bytes = rise_.bytes, .seconds = std::max<double>(rise_.seconds, swing_)});
   if (fall_.level > threshold(tuning::kFallLumps)) restart(fall_);
 }
 
