@@ -114,17 +114,9 @@ TEST_F(FastTcp, WhatHasWaitedItsTimeGoesToAPoolThatHasRoom) {
 
 TEST_F(FastTcp, PacedSenderThatFillsItsSliceAsksForMoreOfACapWithRoom) {
   server.gates().advise(server.now, {kIn, 1, {}, /*slice_is_all=*/false});
-  run(250ms, {tcp(kOffloaded)});
-  run(750ms, {tcp(kOffloaded * 0.994)});
-  EXPECT_LE(worker.held(), 1);
-  EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
-}
-
-TEST_F(FastTcp, KnownIssuePacedSenderThatHasLongFilledItsSliceMeetsNoQueue) {
-  server.gates().advise(server.now, {kIn, 1, {}, /*slice_is_all=*/false});
   run(500ms, {tcp(kOffloaded)});
   run(500ms, {tcp(kOffloaded * 0.994)});
-  known_issue::fails("paced-tcp-keeps-a-queue", [&] { EXPECT_LE(worker.held(), 1); });
+  EXPECT_LE(worker.held(), 1);
   EXPECT_GT(server.gates().report(server.now, kIn).demand.rate, 1.1 * kSliceBytes);
 }
 

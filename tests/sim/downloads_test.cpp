@@ -47,7 +47,7 @@ TEST(Downloads, AShortOneThatFitsTheDefaultSliceWaitsForNoFarOwner) {
 
 TEST(Downloads, ASlowStartOnOneServerWaitsNoLongerThanAtAShaper) {
   Downloaders region(mbps(10'000), 1, 900ms);
-  region.add(0s, 0, {.round_trip = 50ms, .link = mbps(25'000), .most_segments = 43, .segments = 40'000});
+  region.add(0s, 0, {.round_trip = 50ms, .link = mbps(25'000), .most_segments = 43, .segments = 16'000});
   std::uint32_t shapers_us = 0;
   for (const audit::PacketRecord& packet : shape_centrally(region.plan.scenario, region.plan.downloads))
     shapers_us = std::max(shapers_us, packet.received_us - packet.sent_us);

@@ -50,7 +50,7 @@ void filter_pulse(Instant now, Gate& gate) {
   if (now < gate.raised_at + tuning::kBatchSpan) return false;  // The backlog is the old slice's.
   if (!gate.allowance.is_lent()) return now < gate.asked_at + tuning::kSliceBurst;
   const Bucket& bucket = lanes->buckets()[gate.cap];
-  return 2 * bucket.backlog(now) > bucket.depth();
+  return 3 * bucket.backlog(now) > bucket.depth();  // Well before TCP's part of the lane is full.
 }
 
 // TCP that wants a slice has only paused, however silent it is.

@@ -232,13 +232,13 @@ class LaneRules {
     return tidegate::roll(core_.random(), bits);
   }
 
-  // TCP that can wait keeps its lane as full as it may, so it must leave room for what cannot: a light
-  // address's for light packets, and any other's for all. A longer wait earns more, so that all threads'
-  // queues are served about in order.
-  [[nodiscard]] static Duration room_for_tcp(Priority priority, Duration depth, Duration waited) {
+  // TCP that can wait keeps its lane as full as it may, so it must leave room for what cannot. On a full
+  // cap, only a light address's need not leave room for every rank. A longer wait earns more, so that all
+  // threads' queues are served about in order.
+  [[nodiscard]] static Duration room_for_tcp(bool is_outranked, Duration depth, Duration waited) {
     const auto sixteenth = static_cast<std::uint64_t>(depth.count()) >> 4U;
     const std::uint64_t earned = 2 * sixteenth * waited.count() / tuning::kTcpQueue.count();
-    return Duration{static_cast<std::int64_t>((priority == Priority::kLight ? 12 : 9) * sixteenth + earned)};
+    return Duration{static_cast<std::int64_t>((is_outranked ? 9 : 12) * sixteenth + earned)};
   }
 
   // Makes sure of the credit for a packet that fits.
@@ -265,7 +265,8 @@ class LaneRules {
       const Duration waited = std::clamp(core_.queue_wait(now, stop), 0ns, +tuning::kTcpQueue);
       if (precedence.markable && stop.is(LaneTerms::kFull) && waited > tuning::kTcpQueue * 3 / 4)
         fit = Fit::kMarked;
-      limit = room_for_tcp(precedence.priority, depth, waited);
+      limit =
+          room_for_tcp(stop.is(LaneTerms::kFull) && precedence.priority != Priority::kLight, depth, waited);
       if (in_hand) return backlog > limit ? Fit::kNoRoom : fit;
     } else if (stop.is(LaneTerms::kFull)) {
       const Duration eighth{depth.count() >> 3U};
