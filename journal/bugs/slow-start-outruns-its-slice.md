@@ -1,15 +1,15 @@
 # slow-start-outruns-its-slice: CUBIC settles far below a large cap
 
-**Open.** Found by the simulator's family `downloads`.
+**Open for a round trip of 100 ms on several servers.** Found by the simulator's family `downloads`.
 
-**How it shows.** In 5 of 120 seeds, CUBIC got 10 to 68% of a shaper's goodput over 10 s. All had caps of 30 Gbps or more,
-and round trips of 20 or 100 ms. Through real routers with 20 ms, one or eight flows got 16 to 89% of 10 Gbps, and one run of
-three got 51% of 2 Gbps. Those runs lasted 3 s, and are not traced. At 10 Gbps their one thread was also too slow.
+**How it showed.** With 20 or 100 ms, CUBIC got as little as a tenth of a shaper's goodput over 10 s.
 
-**Cause.** The first windows come at the speed of the sender's link, and overflow a default slice before their mean rate is
-worth a report. In those seeds they wait for about 20 ms, and some are lost. That ends the slow start, after which CUBIC grows
-by a few percent a second.
+**Cause.** The first windows come at the speed of the sender's link, and overflowed a default slice before their mean rate was
+worth a report. That ends the slow start, after which CUBIC grows by a few percent a second.
 
-**What would mend it.** Report TCP as soon as it draws its lane down, and give it its room on that report alone.
+**Fix.** TCP that draws its lane down [asks for the cap's room](../slow-start.md) at once.
 
-**Test.** `Downloads.KnownIssue*`.
+**What is left.** Several servers each get a part of that room, while their windows come in turns. Seed 66 gets 60%, where it had 48%.
+
+**Tests.** `Downloads.ASlowStartOnOneServer*`, `FastTcp.OneWindow*` and seed 111 of `DownloadSeeds`.
+`Downloads.KnownIssue*` shows the rest.
