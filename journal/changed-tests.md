@@ -668,3 +668,10 @@ a relay share the cap. A second reader noticed that the marks had been left out 
 | --- | --- | --- |
 | Three tests of `test_attach_queues.py` with a bystander | Its wait for 75% is inside `floor()`, and each look reads only the last 3 s. The caps are judged as before | [Starved senders](ci.md#two-failures-that-were-the-hosts) did not offer that much |
 | `Faults.*`, and the other tests of the lab and the rehearsal that need a valid run | They are skipped if the harness's own loss is all that makes the run invalid, and stolen time was measured | The same rule as in `tests/network` |
+
+## For shards that stay
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `ShardsInDebt.*` and `Shards.OfAllOfAnOwnersBallotsWaitForEachOther` | All of the owner's shards are in use, and not only the one in debt. The assertions stand | They test the notice, which [one busy shard no longer gets](moving-shards.md). A new test has the old scene |
+| `FloorKnownIssue.ShardsThatReturnUnder*` | It is the ordinary `AReplicaThatReturns.CostsFlowsBetweenFullCapsNoFloor` | It passes |

@@ -68,7 +68,7 @@ Those pools owe 30 to 70 ms throughout their notice, and the other cap still rep
 | That, and no ask goes first | 14; 82 |
 | No token while the debt is over 26 ms | 12; 69 |
 
-**Three fixed seeds miss for this, so `.ci/run` fails.** Each has a planned move in its second.
+**Three fixed seeds missed for this at `4cbc3535`.** [Shards in use now mostly stay](../moving-shards.md), and that scene is an ordinary test. Each seed had a planned move in its second.
 
 | seed | second | what the move cost |
 | --- | --- | --- |

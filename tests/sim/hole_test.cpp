@@ -114,8 +114,8 @@ TEST(FloorKnownIssue, AChallengeByAReplicaThatIsOnlyJustClose) {
   expect_known_miss("owner-change-floor", floor_as_the_owner_recedes("delay_ms=9", "delay_ms=3"), 0.8);
 }
 
-// The debts of these pools never get short, so the shards return at the end of their notice, 9 s later.
-TEST(FloorKnownIssue, ShardsThatReturnUnderFlowsBetweenFullCaps) {
+// Each group has a shard of its own, so a third of the shards are idle.
+TEST(AReplicaThatReturns, CostsFlowsBetweenFullCapsNoFloor) {
   double least = kFloor;
   for (std::uint64_t seed = 1; seed <= 10 && least >= kFloor; ++seed) {
     Sharers region(8, 12s, seed);
@@ -129,7 +129,7 @@ TEST(FloorKnownIssue, ShardsThatReturnUnderFlowsBetweenFullCaps) {
     region.script.fault(1500ms, "resume", "a1");
     least = deepest_miss(region.plan, {"floor"});
   }
-  expect_known_miss("owner-change-floor", least, 0.75);
+  EXPECT_GE(least, kFloor);
 }
 
 }  // namespace
