@@ -659,7 +659,8 @@ a relay share the cap. A second reader noticed that the marks had been left out 
 
 | test | what has changed | why |
 | --- | --- | --- |
-| `FastTcp.PacedSenderThatFillsItsSlice*` | It sends at the whole slice for 250 ms and just under it for 750, in place of 500 each. Its assertions stand | Its scene is a lane that is drawn down, with no queue. TCP now leaves the top 1.5 ms of its lane to other traffic, so the old scene had five packets waiting in place of one. Nothing is dropped, and the rate is the same |
+| `FastTcp.PacedSenderThatFillsItsSlice*` | Nothing, in the end. For a while it sent at the whole slice for 250 ms in place of 500 | That hid [a slip in the product](slow-start.md), which is mended |
+| `Downloads.KnownIssueASlowStart*` | It plays seed 66 in place of 111 | 111 is mended, and is now among `DownloadSeeds` |
 | `FastTcp.UdpThatHasOnceHadToWait*` | Its burst has 800 packets in place of 400 | It was new, and had never passed: 400 did not set its scene |
 
 ## On a starved host

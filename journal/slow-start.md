@@ -33,7 +33,13 @@ A report has five more bytes while it carries a wish. No tuned number is new.
 Other ways were weighed and not built. Reporting the rate within a window would make the cap look full. A plain flag would
 hand the whole cap to any short burst. The simulated sender still lacks Linux's test of trains of acknowledgements.
 
+**Real packets.** [The manual](../docs/performance.md#on-large-caps) has the runs. Eight flows at 10 Gbps and 20 ms had 50, 82 and
+74% with one thread and no wishes, and now 26, 99 and 99%. Threads and wishes were not run apart there. On a busy machine, at 2 Gbps
+with one thread before and two after, single runs with 1 and 8 flows went from 81 and 91% to 99 and 96% at 20 ms, and from 102
+and 88% to 95 and 90% at 100 ms.
+
 ## Threads
 
 A router had one packet thread for every eight processors, and one thread holds about 8 Gbps of TCP. It now has one for every
-two, up to four. An idle thread wakes every 4 ms.
+two, up to four. At 10 Gbps, 8 and 64 flows went from 81 to 92% to 99%. An idle thread wakes every 4 ms, and an idle
+daemon with four took 0.22 to 0.29 of a core while `tbf` shaped the traffic. Their memory was not measured.
