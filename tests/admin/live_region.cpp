@@ -7,13 +7,25 @@
 
 #include "admin/description.h"
 #include "http/connection.h"
+#include "net/datagram_batch.h"
+#include "net/peer.h"
 #include "net/socket.h"
+#include "packet/vxlan.h"
 
 namespace tidegate {
 
 void LiveRegion::SetUp() {
   next_hop_ = bind_udp(Endpoint::loopback(0)).value();
-  auto started = Cluster::up({.dir = scratch / "cluster",
+  start_region("cluster");
+}
+
+void LiveRegion::start_another_region() {
+  cluster.reset();
+  start_region("another");
+}
+
+void LiveRegion::start_region(const std::string& folder) {
+  auto started = Cluster::up({.dir = scratch / folder,
                               .next_hops = {Endpoint::of_socket(next_hop_.get()).to_string()},
                               .program = TIDEGATE_PROGRAM});
   ASSERT_TRUE(started.ok()) << started.status();
@@ -45,6 +57,14 @@ Outcome LiveRegion::run(const std::string& command) {
 void LiveRegion::fault(const std::string& action, const std::string& target, const std::string& value) {
   const auto applied = cluster->apply(scenario::parse_fault(action, target, value).value());
   ASSERT_TRUE(applied.ok()) << applied.status();
+}
+
+void LiveRegion::send_packets(const std::string& from, int count, std::uint32_t bytes) {
+  std::string datagram(kVxlanOverhead + bytes, '.');
+  build_vxlan({parse_address(from).value(), parse_address("198.51.100.7").value(), bytes},
+              std::as_writable_bytes(std::span(datagram)));
+  for (int i = 0; i < count; ++i)
+    send_datagram(Endpoint::parse(cluster->manifest().servers.at(0).data).value(), datagram);
 }
 
 bool LiveRegion::eventually(const std::function<bool()>& holds) {

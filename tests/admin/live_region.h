@@ -42,6 +42,12 @@ class LiveRegion : public ::testing::Test {
 
   void fault(const std::string& action, const std::string& target = "", const std::string& value = "");
 
+  // To the first server, from an address to one that is in no group.
+  void send_packets(const std::string& from, int count, std::uint32_t bytes);
+
+  // An empty one, in place of this.
+  void start_another_region();
+
   // Whether `holds` comes true within half a minute.
   static bool eventually(const std::function<bool()>& holds);
 
@@ -49,6 +55,8 @@ class LiveRegion : public ::testing::Test {
   std::unique_ptr<Cluster> cluster;
 
  private:
+  void start_region(const std::string& folder);
+
   Fd next_hop_;
 };
 

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "config/commands.h"
+#include "config/events/event_log.h"
+#include "config/quota.h"
 #include "config/tables/server_tables.h"
 
 namespace tidegate::test {
@@ -84,6 +86,132 @@ class Plans : public testing::Test {
   ServerTables server{run_at_once};
 };
 
+class Quotas : public Plans {
+ protected:
+  static constexpr std::int64_t kMonthsEnd = 1'801'440'000'000;
+
+  Quotas() { run(sell(1'000)); }
+
+  static wire::GroupChange sell(std::uint64_t bytes, const std::string& pool = "") {
+    wire::GroupChange change = named("acme");
+    write_edit(PlanEdit{.quota = bytes, .over_quota = Rate{10 * kMbps}, .quota_pool = pool},
+               *change.mutable_patch());
+    return change;
+  }
+
+  [[nodiscard]] wire::GroupChange count(std::uint64_t ingress, std::uint64_t egress = 0,
+                                        std::int64_t until = kMonthsEnd) const {
+    wire::GroupChange change = named("acme");
+    change.set_serial(acme()->limits.serial);
+    wire::QuotaMonth& month = *change.mutable_passing()->mutable_counted();
+    month.set_until_unix_ms(until);
+    month.mutable_used()->set_ingress(ingress);
+    month.mutable_used()->set_egress(egress);
+    return change;
+  }
+
+  static wire::GroupChange top_up(std::uint64_t bytes) {
+    wire::GroupChange change = named("acme");
+    change.mutable_passing()->mutable_top_up()->set_extra(bytes);
+    change.mutable_passing()->mutable_top_up()->set_until_unix_ms(kMonthsEnd);
+    return change;
+  }
+
+  [[nodiscard]] std::vector<std::uint32_t> marks() const {
+    std::vector<std::uint32_t> percents;
+    for (const EventLog::Entry* entry : machine->events().after({}, 100)) {
+      if (entry->event().has_quota()) percents.push_back(entry->event().quota().percent());
+    }
+    return percents;
+  }
+};
+
+TEST_F(Quotas, BindAtTheLastByteAndUntilTheMonthEnds) {
+  EXPECT_TRUE(run(count(400, 399)).unchanged());
+  run(count(400, 400));
+  EXPECT_TRUE(run(count(500, 499)).unchanged());
+  EXPECT_EQ(in_force(), both(100));
+  run(count(500, 500));
+  run(boost("acme", 500, kMonthsEnd));
+  EXPECT_EQ(in_force(), both(10));
+  EXPECT_TRUE(run(count(1)).unchanged());  // From a replica that has lost its book.
+  run(reach("acme", kMonthsEnd - 1));
+  EXPECT_EQ(in_force(), both(10));
+  EXPECT_EQ(machine->next_end(), kMonthsEnd);
+  run(reach("acme", kMonthsEnd));
+  EXPECT_EQ(in_force(), both(100));
+  EXPECT_THAT(marks(), testing::ElementsAre(80, 100, 0));
+}
+
+TEST_F(Quotas, APurchaseLiftsThemAtOnceAndNoLateCountUndoesIt) {
+  const wire::GroupChange late = count(1'200);
+  run(late);
+  run(top_up(201));
+  EXPECT_EQ(in_force(), both(100));
+  EXPECT_TRUE(run(late).unchanged());
+  run(top_up(0));
+  EXPECT_EQ(in_force(), both(10));
+  run(sell(5'000));
+  EXPECT_TRUE(run(late).unchanged());
+  EXPECT_EQ(in_force(), both(100));
+  EXPECT_THAT(marks(), testing::ElementsAre(80, 100, 0, 100, 0));
+}
+
+TEST_F(Quotas, ACountIsOnlyForItsGroupItsMonthAndItsPool) {
+  const wire::GroupChange of_the_first = count(2'000);
+  run(erase("acme"));
+  run(batch({put("acme", "10.0.0.0/24"), sell(1'000)}));
+  EXPECT_TRUE(run(of_the_first).unchanged());
+  run(count(900));
+  EXPECT_TRUE(run(count(2'000, 0, kMonthsEnd - 1)).unchanged());
+  run(count(2'000));
+  run(sell(1'000, "shared"));  // The others may have room.
+  EXPECT_TRUE(run(count(2'000)).unchanged());
+  EXPECT_EQ(in_force(), both(100));
+}
+
+TEST_F(Quotas, CapOnlyWhatTheyCountAndMinimumsGiveWay) {
+  wire::GroupChange change = named("acme");
+  write_edit(PlanEdit{.quota_direction = QuotaDirection::kEgress}, *change.mutable_patch());
+  for (const auto& [member, mbps] : {std::pair("10.0.0.1", 60), std::pair("10.0.0.2", 20)}) {
+    wire::MinimumSpec& minimum = *change.mutable_patch()->add_set_minimums();
+    minimum.set_member(packed(member));
+    minimum.set_ingress_rate(mbps * kMbps);
+    minimum.set_egress_rate(mbps * kMbps);
+  }
+  run(change);
+  EXPECT_TRUE(run(count(5'000, 10)).unchanged());
+  run(count(5'000, 1'000));
+  EXPECT_EQ(in_force(), (std::array{Rate{100 * kMbps}, Rate{10 * kMbps}}));
+  const auto first_minimum = [&] { return server.live().minimums().of(acme()->id).front().rates; };
+  EXPECT_EQ(first_minimum(), (std::array{Rate{60 * kMbps}, Rate{7'500'000}}));
+  run(top_up(1));
+  EXPECT_EQ(first_minimum(), both(60));
+}
+
+TEST_F(Quotas, TheDecisionOutlastsASnapshotAnImportAndAnOlderBackup) {
+  std::vector<ImportRow> backup = rows_of(machine->view().groups);
+  run(top_up(1));
+  run(count(2'000));
+  EXPECT_TRUE(read_image(machine->capture()->serialize())->groups[acme()->id]->is_like(*acme()));
+  for (const bool is_restore : {true, false}) {
+    backup[0].spec.set_ingress_cap(backup[0].spec.ingress_cap() + 1);
+    Import load(backup, ImportMode::kReplace, wire::Command());
+    if (is_restore) load.as_restore();
+    import(std::move(load));
+    EXPECT_EQ(in_force(), both(10));
+    EXPECT_EQ(acme()->passing.month->extra(), 1);
+  }
+}
+
+TEST_F(Quotas, TheMinimumCapMayNotRiseAboveTheCapThatFollowsThem) {
+  wire::Command raise;
+  raise.mutable_limits()->set_min_cap(20 * kMbps);
+  run(put("acme", "10.0.0.0/24"));
+  run(sell(1'000));
+  EXPECT_THAT(run(raise).message(), HasSubstr("cap over quota of 10Mbps"));
+}
+
 TEST_F(Plans, ServersGetTheLimitsInForceAndThePlanStaysAsSold) {
   const GroupPtr sold = acme();
   run(boost("acme", 500));
@@ -94,11 +222,11 @@ TEST_F(Plans, ServersGetTheLimitsInForceAndThePlanStaysAsSold) {
   run(suspend("acme", false));
   EXPECT_EQ(in_force(), both(500));
   EXPECT_TRUE(run(reach("acme", kNoon - 1)).unchanged());
-  EXPECT_EQ(machine->next_boost_end(), kNoon);
+  EXPECT_EQ(machine->next_end(), kNoon);
   EXPECT_EQ(run(batch({reach("acme", kNoon), reach("gone", kNoon)})).message(), "");
   EXPECT_EQ(in_force(), both(100));
   EXPECT_TRUE(acme()->is_like(*sold));
-  EXPECT_EQ(machine->next_boost_end(), std::nullopt);
+  EXPECT_EQ(machine->next_end(), std::nullopt);
 }
 
 TEST_F(Plans, ANewPlanLeavesThePassingStates) {
@@ -129,7 +257,7 @@ TEST_F(Plans, AnImportKeepsThePassingStatesEvenThoseSetMeanwhile) {
          {suspend("acme", false), boost("acme", 900)});
   EXPECT_EQ(in_force(), both(900));
   EXPECT_EQ(acme()->plan.caps(), both(400));
-  EXPECT_EQ(machine->next_boost_end(), kNoon);
+  EXPECT_EQ(machine->next_end(), kNoon);
   EXPECT_EQ(preview_import(machine->view(), {{"acme", spec("10.0.0.0/24", 400 * kMbps)}}, ImportMode::kMerge)
                 .unchanged,
             1);
@@ -150,7 +278,7 @@ TEST_F(Plans, ARestoreBringsBackTheBackupsPassingStates) {
   EXPECT_EQ(in_force(), both(100));
   restore(suspended);
   EXPECT_EQ(in_force(), kBothBlocked);
-  EXPECT_EQ(machine->next_boost_end(), kNoon);
+  EXPECT_EQ(machine->next_end(), kNoon);
 }
 
 // Or the next snapshot would not load.

@@ -56,6 +56,43 @@ TEST_F(StatusPage, ShowsASuspensionAndABoostBesideThePlan) {
   EXPECT_TRUE(reads("#events", "suspended.*boosted to"));
 }
 
+TEST_F(StatusPage, AGroupsTokenShowsThatGroupAloneWithItsQuotaAndMinimums) {
+  const auto traffic = flow(0, 5);
+  ASSERT_TRUE(api->put_group({.name = "rival", .limits = {.caps = {kBlocked, kBlocked}}}).ok());
+  ASSERT_TRUE(api->edit_group("acme", {.set_minimums = {{Prefix::single(kMember), {Rate{2'000'000}}}},
+                                       .quota = 1'000,
+                                       .over_quota = kBlocked})
+                  .ok());
+  const auto made = api->call({.method = "POST", .path = "/v1/groups/acme/tokens"});
+  browser.open(cluster->manifest().allocators[0].admin);
+  ASSERT_TRUE(shows("Sign in"));
+  browser.type_and_enter("#token", nlohmann::json::parse(made.value().body).at("token"));
+  EXPECT_TRUE(reads("#group-name", "acme.*over quota"));
+  EXPECT_TRUE(reads("#usage", "is used of a quota of 1 kB. The cap is now blocked until"));
+  EXPECT_TRUE(reads("#minimums", "100.64.0.12 Mbps–.*set the minimum of 100.64.0.1"));
+  EXPECT_TRUE(reads("#events", "has used 100% of its quota"));
+  EXPECT_TRUE(holds(R"(!/rival|Fleet|\b[as]\d\b/.test(document.body.innerText))"));
+  ASSERT_TRUE(api->write_state("DELETE", "acme", "tokens", "").ok());
+  EXPECT_TRUE(shows("not known"));
+}
+
+TEST_F(StatusPage, ListsFullGroupsPagesThroughEventsAndKeepsWhatWasTyped) {
+  const auto traffic = flow(0, 20);
+  for (std::uint64_t i = 1; i <= 60; ++i)
+    ASSERT_TRUE(api->edit_group("acme", {.egress_cap = Rate{10'000'000 + i}}).ok());
+  sign_in();
+  EXPECT_TRUE(reads("#full-list", "acmeingress10 Mbps"));
+  EXPECT_TRUE(
+      holds("!document.querySelector('#older-events').disabled && !events.innerText.includes('created')"));
+  browser.evaluate("document.querySelector('#older-events').click()");
+  EXPECT_TRUE(reads("#events", "created"));
+  browser.evaluate(
+      "at.value = '3s ago'; subject.value = '100.64.0.1'; window.window_ = document.querySelector('#window');"
+      "window_.value = '300'; window_.dispatchEvent(new Event('change'))");
+  EXPECT_TRUE(
+      holds("/group=100.64.0.1/.test(location.hash) && /window=300/.test(location.hash) && at.value != ''"));
+}
+
 TEST_F(StatusPage, ALookUpShowsALossInEitherDirectionWithItsPeriodAndTalkers) {
   const Flow leaving(server(0).data, Rate{15'000'000}, kOutsider, kMember);
   const auto arriving = flow(1, 1);

@@ -111,7 +111,7 @@ TEST_F(Boosts, OfMoreGroupsThanOneCommandTakesEndTogether) {
   run(1s);
   ASSERT_EQ(boost(names, 2s), absl::OkStatus());
   run(2500ms);
-  EXPECT_EQ(a(0).allocator->config().next_boost_end(), std::nullopt);
+  EXPECT_EQ(a(0).allocator->config().next_end(), std::nullopt);
 }
 
 TEST_F(Boosts, NeverReachTheLogBelowLevel3) {

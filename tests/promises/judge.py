@@ -11,6 +11,7 @@ from typing import Iterable, Iterator
 import history
 import members
 import plans
+import quotas
 import reach
 import service
 import takeovers
@@ -490,6 +491,8 @@ class Judge:
             'packets sent': sent, 'packets unsent or lost by the checker': record.unsent + record.overflowed,
             'faults and repairs': len(record.faults), 'calls': len(record.calls), 'writes saved': saved,
             'readiness probes': len(record.probes), 'boosts': len(record.boosts),
+            "calls with a group's token": record.token_calls,
+            'quotas used up': sum(sale.bound != NEVER for sale in record.sales),
             'calls retried': sum(call.attempts > 1 for call in record.calls)})
 
 
@@ -524,6 +527,8 @@ def judge(record: Record, packets: list[Packets]) -> Verdict:
                               ('takeover', takeovers.gaps(record)),
                               ('events', history.wrong_events(record)),
                               ('boosts', plans.wrong_ends(record, checks.timeline)),
+                              ('quotas', quotas.wrong_decisions(record, packets, checks.timeline)),
+                              ('tokens', record.wrong_token_answers),
                               ('changes go on', service.refusals(record, checks.timeline)),
                               ('status', service.wrong_status(record, checks.timeline, checks.first_packet)),
                               ('packets', (f'{count} {what}' for what, count in record.oddities.items()))):

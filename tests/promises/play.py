@@ -9,7 +9,9 @@ import admin
 import faults
 import machine
 import plans
+import quotas
 import record as records
+import tokens
 import traffic
 import workload
 from injector import Injector
@@ -73,9 +75,12 @@ def play(options: argparse.Namespace, region: Region) -> None:
     moments = [record.start + at for at in moments]
     threads.append(threading.Thread(target=admin.change_groups, daemon=True,
                                     args=(client('changes'), record, moments)))
-    if not options.upgrade_from:  # It needs level 3.
+    if not options.upgrade_from:  # They need level 3.
         threads.append(threading.Thread(target=plans.play, args=(client('plans'), record, moments),
                                         daemon=True))
+        threads.append(threading.Thread(target=quotas.play, args=(client('quotas'), record), daemon=True))
+        threads.append(threading.Thread(target=tokens.play, daemon=True,
+                                        args=(client('tokens'), client('customer'), record)))
     threads.append(threading.Thread(target=admin.read_events, daemon=True,
                                     args=(client('events'), record, cursor, list(threads))))
     threads.append(threading.Thread(target=admin.watch_status, daemon=True, args=(client('status'), record)))

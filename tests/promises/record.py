@@ -87,6 +87,16 @@ class Call:
 
 
 @dataclass
+class Sale:
+    """A quota of `allowed` bytes, of which `used` had been counted when they were `read`."""
+    read: float
+    used: int
+    allowed: int
+    free: float  # the last time that it was seen not to bind
+    bound: float = NEVER  # the first time that it was seen to bind
+
+
+@dataclass
 class Record:
     servers: int
     allocators: int
@@ -120,6 +130,10 @@ class Record:
     events: list[tuple[int, str]] | None = None
     # For each boost: the earliest and latest that it was due to end, its last sighting, and when it was gone.
     boosts: list[tuple[float, float, float, float]] = field(default_factory=list)
+    sales: list[Sale] = field(default_factory=list)
+    # The answers that a group's own tokens got, and those of them that were wrong.
+    token_calls: int = 0
+    wrong_token_answers: list[str] = field(default_factory=list)
     # What the sink saw that it should not have, and what went wrong in the checker itself.
     oddities: dict[str, int] = field(default_factory=dict)
     unsent: int = 0
@@ -147,8 +161,9 @@ def save(folder: Path, record: Record, packets: list[Packets]) -> None:
 
 def load(folder: Path) -> tuple[Record, list[Packets]]:
     fields = json.loads((folder / 'record.json').read_text())
-    for name, kind in (('flows', Flow), ('faults', Fault), ('changes', Change), ('calls', Call)):
-        fields[name] = [kind(**item) for item in fields[name]]
+    for name, kind in (('flows', Flow), ('faults', Fault), ('changes', Change), ('calls', Call),
+                       ('sales', Sale)):
+        fields[name] = [kind(**item) for item in fields.get(name, [])]
     record = Record(**fields)
     packets = [Packets() for _ in record.flows]
     with (folder / 'packets.bin').open('rb') as file:

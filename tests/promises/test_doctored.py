@@ -5,9 +5,10 @@ import unittest
 from typing import Callable
 
 from judge import judge
-from record import BLOCKED, NEVER, UNLIMITED, Call, Change, Fault, Flow, Packets, Record
+from record import BLOCKED, NEVER, UNLIMITED, Call, Change, Fault, Flow, Packets, Record, Sale
 from traffic import TAG, capture, datagram, open_sink
 from verdict import Verdict
+from workload import METERED
 
 CAP, SIZE, SERVERS, SECONDS = 4_000_000, 1000, 4, 12
 PER_SECOND = CAP // (8 * SIZE)
@@ -66,6 +67,13 @@ class Doctored(unittest.TestCase):
         for last_seen, gone, promises in ((4.0, 4.1, set()), (3.5, 3.6, {'boosts'}), (6.5, 6.6, {'boosts'}),
                                           (4.0, NEVER, {'boosts'})):
             self.record.boosts = [(4.0, 4.01, last_seen, gone)]
+            self.expect(promises)
+
+    def test_quota_that_binds_early_late_or_not_for_good(self) -> None:
+        self.record.flows[0].dst = self.record.changes[1].address = METERED
+        for free, bound, promises in ((5.5, 5.6, set()), (3.5, 3.6, {'quotas'}), (7.5, 7.6, {'quotas'}),
+                                      (11, NEVER, {'quotas'}), (6, 5.6, {'quotas'})):
+            self.record.sales = [Sale(0, 0, 4 * CAP // 8, free, bound)]
             self.expect(promises)
 
     def test_moving_address_that_pays_neither_cap(self) -> None:

@@ -12,6 +12,7 @@ ROAMER = '100.64.9.9'
 PROBE = '192.0.2.1'
 MIRROR = '203.0.113.1'
 LARGE_MEMBER = '100.64.14.1'
+METERED = '100.64.21.1'
 
 # name: cap in each direction, mode, members
 GROUPS = {
@@ -40,6 +41,7 @@ GROUPS = {
     'mirrors': (UNLIMITED, 'exempt', [MIRROR]),
     'assured': (20 * MBPS, 'strict', ['100.64.19.0/24']),
     'sold': (10 * MBPS, 'strict', ['100.64.20.1']),
+    'metered': (20 * MBPS, 'strict', [METERED]),
 }
 # The groups whose egress cap differs.
 EGRESS_CAPS = {'mixed': 10 * MBPS, 'roofed': 20 * MBPS, 'open': 10 * MBPS, 'tenant': BLOCKED}
@@ -51,7 +53,7 @@ HELD_BACK = ['right ingress', 'sender1 egress', 'sender2 egress', 'sender3 egres
              'roofed/2001:db8:6::1 egress']
 # A light run has only the flows that begin or end at one of these.
 LIGHT = {'100.64.1.77', '100.64.2.1', '2001:db8:2::1', '100.64.5.1', '100.64.6.1', ROAMER, '100.64.13.1',
-         '100.64.13.2', '100.64.3.1', '100.64.18.1', '100.64.20.1', PROBE}
+         '100.64.13.2', '100.64.3.1', '100.64.18.1', '100.64.20.1', METERED, PROBE}
 
 
 def flows(servers: int, start: float, seconds: float, rng: random.Random) -> list[Flow]:
@@ -120,6 +122,7 @@ def flows(servers: int, start: float, seconds: float, rng: random.Random) -> lis
         Flow(OUTSIDE, '100.64.19.2', 4000, 60 * MBPS, True, spread),
         # Over both its plan and its boost.
         Flow(OUTSIDE, '100.64.20.1', 4000, 30 * MBPS, False, spread),
+        Flow(OUTSIDE, METERED, 4000, 26 * MBPS, False, spread),
         Flow(PROBE, OUTSIDE, 100, 100 * 8 * max(2000, 100 * servers), False, spread),
     ]
 

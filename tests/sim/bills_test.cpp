@@ -18,6 +18,15 @@ TEST(Bills, AreExactWithoutFaults) {
   EXPECT_EQ(outcome.exact_bills, outcome.bills);
 }
 
+TEST(Quotas, BindWithinThreeSecondsOfTheLastByte) {
+  Plan plan = random_plan(4, Family::kQuotas);
+  plan.mishaps.clear();
+  plan.scenario.events.clear();
+  const Outcome outcome = simulate(plan, {});
+  EXPECT_THAT(outcome.violations, testing::IsEmpty());
+  EXPECT_THAT(outcome.slowest_quota, testing::Optional(testing::Lt(3s)));
+}
+
 TEST(Bills, ShowAGapForWhatAStormHasLost) {
   const Plan plan = random_plan(3, Family::kBills);
   ASSERT_TRUE(std::ranges::any_of(plan.scenario.events, is_fault));

@@ -64,6 +64,8 @@ class Hub {
   [[nodiscard]] RegionClock& clock() { return clock_; }
   [[nodiscard]] Holdings holdings() const { return holdings_.holdings(); }
 
+  [[nodiscard]] bool is_whole() const { return reconciler_.is_whole() && !has_old_disk_; }  // Its book.
+
   // Whether the region is past its first minutes, as far as this book knows.
   [[nodiscard]] bool has_history(Instant now) const;
 
@@ -118,6 +120,15 @@ class Hub {
   void usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done);
   void busiest(Instant now, Done<Busiest> done);
 
+  // For quotas. The first two are as in UsageBook, and the first also gives nothing if the file fails.
+  [[nodiscard]] std::optional<Tallies> summed(Span span, Key key, std::int64_t& effort);
+  [[nodiscard]] std::set<Key> take_changed_pages() { return book_.take_changed_pages(); }
+  // What the servers have yet to have booked, of these sorted keys or else of all. It adds to the book's sums
+  // only while `done` runs.
+  void preview(Instant now, Span span, std::span<const Key> keys, std::function<void(const Previews&)> done);
+  // Whether that second's interval may have earlier bytes of a region that came before this one.
+  [[nodiscard]] bool has_earlier_region_in(Second second, const Previews& previews);
+
   // Of the last second, unless one is given.
   void rates(Instant now, std::optional<Second> second, const RateQuery& query, Done<RatePage> done);
   void losing_caps(Instant now, Second second, Swept done);
@@ -147,7 +158,7 @@ class Hub {
   [[nodiscard]] Span earlier_region(Serial first_given);
   [[nodiscard]] Span unfollowed(Instant now, Second horizon);
   [[nodiscard]] absl::Status choose_groups(const UsageSubject& subject, UsageQuery& query, UsagePage& page);
-  [[nodiscard]] Inquiry ask_for_previews(Instant now, const UsageQuery& query);
+  [[nodiscard]] Inquiry ask_for_previews(Instant now, Span span, KeyRange keys);
   [[nodiscard]] bool learn_tenures(const Answers& answers, UsageQuery& query);
   [[nodiscard]] bool lacks_names(const Answers& heard);
   void check_not_behind(Instant now, const Answers& heard, std::function<void(absl::Status)> then);

@@ -13,6 +13,7 @@ namespace tidegate::telemetry {
 namespace {
 
 constexpr Duration kRosterCheckTimeout = 200ms;
+constexpr Duration kQuotaPreviewTimeout = 500ms;
 
 // No server can join, forward and leave in so short a time, as it gets no lease in its first 2 s.
 constexpr Duration kLongestBlink = 1s;
@@ -41,7 +42,7 @@ void Hub::note_in_step(Instant now, std::uint64_t fresh_steps) {
 }
 
 void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
-  if (!reconciler_.is_whole() || has_old_disk_) {
+  if (!is_whole()) {
     return done(absl::UnavailableError("this replica is still copying usage from the others"));
   }
   UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
@@ -60,7 +61,7 @@ void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsageP
   });
   if (!chosen.ok() && !absl::IsNotFound(chosen)) return done(chosen);
 
-  Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(now, query);
+  Inquiry inquiry = query.groups.empty() ? Inquiry{} : ask_for_previews(now, query.span, query.keys());
   for (const NodeId peer : peers_) {
     // That leaves only the tenures and the count of names.
     if (!silent_.contains(peer))
@@ -201,17 +202,52 @@ absl::Status Hub::choose_groups(const UsageSubject& subject, UsageQuery& query, 
   return absl::OkStatus();
 }
 
-Inquiry Hub::ask_for_previews(Instant now, const UsageQuery& query) {
-  const KeyRange keys = query.keys();
+std::optional<Tallies> Hub::summed(Span span, Key key, std::int64_t& effort) {
+  std::optional<Tallies> sums;
+  survive(complain_, [&] { sums = book_.summed(span, key, effort); });
+  return sums;
+}
+
+void Hub::preview(Instant now, Span span, std::span<const Key> keys,
+                  std::function<void(const Previews&)> done) {
+  Inquiry inquiry =
+      ask_for_previews(now, span, keys.empty() ? KeyRange{} : KeyRange{keys.front(), keys.back()});
+  inquiry.timeout = kQuotaPreviewTimeout;
+  for (auto& [server, question] : inquiry.questions) {
+    question.mutable_statements()->set_for_quotas(true);
+    for (Key last = 0; const Key key : keys)
+      question.mutable_statements()->add_key_steps(key - std::exchange(last, key));
+  }
+  gatherer_.ask(now, std::move(inquiry), [this, done = std::move(done)](Instant, const Answers& answers) {
+    Previews previews;
+    survive(complain_, [&] { previews = preview_bytes(book_, answers); });
+    done(previews);
+  });
+}
+
+bool Hub::has_earlier_region_in(Second second, const Previews& previews) {
+  if (const Second founded = book_.lost_history().founded; founded != 0 && founded < second) return false;
+  const Second start = interval_of(second);
+  bool has_some = true;
+  survive(complain_, [&] {
+    const Coverage coverage = previews.contains(start) ? previews.at(start).coverage : book_.coverage(start);
+    has_some = std::ranges::any_of(coverage.parts(), [&](const auto& part) {
+      return (part.second.recorded & seconds_of({start, second}, start)).any();
+    });
+  });
+  return has_some;
+}
+
+Inquiry Hub::ask_for_previews(Instant now, Span span, KeyRange keys) {
   Inquiry inquiry{.optional = silent_};
   for (const NodeId server : servers_) {
     const auto account = book_.accounts().find(server.index);
     const Second booked = account == book_.accounts().end() ? 0 : account->second.until;
-    if (booked >= query.span.until) continue;
+    if (booked >= span.until) continue;
     wire::Question::Statements& question = *inquiry.questions[server].mutable_statements();
     question.set_preview(true);
-    question.set_after(std::max(booked, query.span.from));
-    question.set_until(query.span.until);
+    question.set_after(std::max(booked, span.from));
+    question.set_until(span.until);
     question.set_first_key(keys.first);
     question.set_last_key(keys.last);
     region_ids_.add_to(now, question);

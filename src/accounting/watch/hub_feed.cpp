@@ -20,6 +20,7 @@ std::optional<RegionTime> region_time(Instant now, telemetry::Hub& hub) {
 
 void HubFeed::note_new_hub() {
   observer_.rest();
+  quotas_.note_new_hub();
   groups_ = {};
 }
 
@@ -37,6 +38,7 @@ void HubFeed::absorb(Look& seen, telemetry::Hub* hub, std::int64_t unix_ms) {
   }
   hub->note_strandings(seen.at, seen.strandings);
   hub->note_far_servers(seen.at, far_from_owner(seen.fleet));
+  quotas_.watch(seen, *hub);
   groups_.observe(seen.at, std::exchange(seen.view, std::nullopt), seen.serving, *hub, seen.events);
   if (seen.events) observer_.watch(seen, *hub);
 }
@@ -48,7 +50,7 @@ bool HubFeed::sees_changes_late(const Look& seen, Instant last_look, std::int64_
 }
 
 Duration HubFeed::time_to_next_look() const {
-  return groups_.unnamed() > 0 ? kLookInterval / 10 : kLookInterval;
+  return groups_.unnamed() > 0 || quotas_.is_behind() ? kLookInterval / 10 : kLookInterval;
 }
 
 absl::Status HubFeed::identify(telemetry::UsageSubject& subject) const {

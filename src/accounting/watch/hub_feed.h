@@ -6,6 +6,7 @@
 #include "watch/group_watch.h"
 #include "watch/look.h"
 #include "watch/observer.h"
+#include "watch/quota_watch.h"
 
 namespace tidegate::monitor {
 
@@ -22,7 +23,8 @@ struct RegionTime {
 // reads no clock.
 class HubFeed {
  public:
-  HubFeed(Instant now, Observer::Submit submit) : observer_(std::move(submit)), started_(now) {}
+  HubFeed(Instant now, Observer::Submit submit)
+      : observer_(submit), quotas_(std::move(submit)), started_(now) {}
 
   void note_new_hub();
 
@@ -34,11 +36,13 @@ class HubFeed {
   [[nodiscard]] absl::Status identify(telemetry::UsageSubject& subject) const;
 
   [[nodiscard]] const GroupWatch& groups() const { return groups_; }
+  [[nodiscard]] QuotaWatch& quotas() { return quotas_; }
 
  private:
   [[nodiscard]] bool sees_changes_late(const Look& seen, Instant last_look, std::int64_t unix_ms) const;
 
   Observer observer_;
+  QuotaWatch quotas_;
   GroupWatch groups_;  // For the present hub.
   Instant started_;
   Instant looked_at_ = kLongAgo;

@@ -92,6 +92,26 @@ std::uint64_t least_bill(const Forwarded& forwarded, const telemetry::UsageRepor
   return least;
 }
 
+}  // namespace
+
+std::vector<Passage> passages_of(std::uint32_t group, const World& world,
+                                 const scenario::Scenario& scenario) {
+  std::vector<std::array<bool, 2>> pays;
+  pays.reserve(scenario.rows.size());
+  for (const scenario::Row& row : scenario.rows)
+    pays.push_back({holders_of(row.destination, scenario).groups.contains(group),
+                    holders_of(row.source, scenario).groups.contains(group)});
+  std::vector<Passage> passages;
+  for (const audit::PacketRecord& packet : world.packets) {
+    for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
+      if (packet.received() && pays[packet.row].at(static_cast<std::size_t>(direction)))
+        passages.push_back({packet.received_us * 1us, direction, packet.bytes});
+    }
+  }
+  std::ranges::sort(passages, {}, &Passage::at);
+  return passages;
+}
+
 absl::StatusOr<telemetry::UsagePage> await_bill(World& world, AllocatorProcess& allocator,
                                                 const std::string& group) {
   using Answer = std::optional<absl::StatusOr<telemetry::UsagePage>>;
@@ -104,8 +124,6 @@ absl::StatusOr<telemetry::UsagePage> await_bill(World& world, AllocatorProcess& 
   }
   return answer->value_or(absl::DeadlineExceededError("it did not answer"));
 }
-
-}  // namespace
 
 BillTally check_bills(World& world, const Fleet& fleet, const scenario::Scenario& scenario) {
   world.events.run_until(world.now() + kBilledAfter);

@@ -77,6 +77,7 @@ struct Plan {
   unsigned callers = 0;  // Concurrent admin clients, whose history must be linearizable.
   Duration time_between_calls{};
   std::optional<TrueTime> import_at;
+  bool sells_quotas = false;  // See quota_check.h. It needs a wall clock.
 
   // Whether the plan ends by repairing everything, so that the region must come back in full.
   bool heals = false;

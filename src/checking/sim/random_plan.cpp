@@ -216,7 +216,17 @@ Plan bills_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan quotas_plan(std::uint64_t seed) {
+  constexpr Duration kStartOfAMonth = 1'801'440'000s;
+  Plan plan = bills_plan(seed);
+  Random random(seed, 60);
+  if (seed % 4 >= 2) plan.conditions.wall_clock = kStartOfAMonth - random_span(random, 3s, 30s);
+  plan.sells_quotas = true;
+  return plan;
+}
+
 Plan plan_of(std::uint64_t seed, Family family) {
+  if (family == Family::kQuotas) return quotas_plan(seed);
   if (family == Family::kBills) return bills_plan(seed);
   if (family == Family::kTakeovers) return takeovers_plan(seed);
   if (family == Family::kDownloads) return downloads_plan(seed);
@@ -230,7 +240,7 @@ Plan plan_of(std::uint64_t seed, Family family) {
 
 Plan random_plan(std::uint64_t seed, Family family) {
   Plan plan = plan_of(seed, family);
-  if (seed % kSeedsPerFirstLevel == 0) plan.level = kFirstLevel;
+  if (seed % kSeedsPerFirstLevel == 0 && !plan.sells_quotas) plan.level = kFirstLevel;
   return plan;
 }
 

@@ -31,6 +31,8 @@ enum class Family : std::uint8_t {
   kBills,
   // The plans of kLoads, in whose first seconds standbys keep taking over.
   kTakeovers,
+  // Those of kBills, while the groups have quotas. In half, a month ends.
+  kQuotas,
 };
 
 // A region, its traffic and its faults. It ends with every fault repaired, unless it says otherwise.

@@ -16,6 +16,7 @@
 #include "sim/ledger_check.h"
 #include "sim/mishaps.h"
 #include "sim/owed_check.h"
+#include "sim/quota_check.h"
 #include "sim/version_check.h"
 
 namespace tidegate::sim {
@@ -48,7 +49,8 @@ class Simulation {
         mishaps_(world_, fleet_, admin_, plan),
         versions_(world_, fleet_, admin_, plan.scenario),
         excuses_(world_, fleet_),
-        callers_(world_, admin_) {}
+        callers_(world_, admin_),
+        quotas_(world_, fleet_, admin_, plan.scenario) {}
 
   Outcome run(const audit::AuditOptions& audit_options);
 
@@ -76,6 +78,7 @@ class Simulation {
   VersionCheck versions_;
   Excuses excuses_;
   Callers callers_;
+  QuotaCheck quotas_;
   std::optional<Senders> senders_;
   Outcome outcome_;
 };
@@ -89,6 +92,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
     versions_.start();
     callers_.start(plan_.callers, plan_.time_between_calls, plan_.scenario.duration);
     if (plan_.import_at) world_.events.call_at(*plan_.import_at, [this] { callers_.import_bystanders(); });
+    if (plan_.sells_quotas) quotas_.start();
     sample_slice_traffic();
     if (!plan_.downloads.empty()) start_downloads();
     play_traffic();
@@ -99,6 +103,7 @@ Outcome Simulation::run(const audit::AuditOptions& audit_options) {
       const BillTally tally = check_bills(world_, fleet_, plan_.scenario);
       outcome_.bills = tally.bills;
       outcome_.exact_bills = tally.exact;
+      if (plan_.sells_quotas) outcome_.slowest_quota = quotas_.check();
     }
     outcome_.report = audit::audit(plan_.scenario, world_.history, world_.packets, audit_options);
     outcome_.report.totals.marked = world_.marked_packets;

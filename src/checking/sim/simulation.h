@@ -32,6 +32,7 @@ struct Outcome {
   std::uint64_t admin_calls = 0;
   std::uint64_t bills = 0;  // See bill_check.h.
   std::uint64_t exact_bills = 0;
+  std::optional<Duration> slowest_quota;  // See quota_check.h.
   double highest_ledger_sum = 0;
 };
 

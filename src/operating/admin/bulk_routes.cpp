@@ -6,22 +6,27 @@
 #include <span>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/container/flat_hash_map.h"
 #include "admin/calls.h"
 #include "admin/importer.h"
 #include "admin/limits.h"
 #include "admin/routes.h"
 #include "base/status.h"
 #include "client/api_client.h"
+#include "config/quota.h"
 #include "config/state/identity.h"
 #include "consensus/snapshots/backup.h"
 #include "csv/groups_file.h"
 #include "node/allocator_node.h"
+#include "wire/image.pb.h"
 
 namespace tidegate::admin {
 namespace {
 
 using http::Reply;
 using http::Request;
+
+constexpr std::chrono::seconds kLongestCount{5};
 
 // Groups that are to be loaded, from a CSV file or from a backup.
 struct Load {
@@ -35,6 +40,7 @@ struct Load {
   Level level = kFirstLevel;  // A backup's, as are the next.
   std::optional<std::uint64_t> first_serial;
   std::optional<OutagePolicy> outage_policy;
+  std::shared_ptr<const wire::BackupCounts> counts;
 };
 
 absl::StatusOr<Load> read_csv(const Request& request) {
@@ -66,8 +72,9 @@ absl::StatusOr<Load> read_backup(const Request& request) {
   if (!view.ok()) return in_context("backup", absl::InvalidArgumentError(view.status().message()));
   std::vector<ImportRow> rows = rows_of(view->groups);
   const std::int64_t unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-  for (ImportRow& row : rows) {  // A boost that has run out must not come back, even for a moment.
+  for (ImportRow& row : rows) {  // What has run out must not come back, even for a moment.
     if (row.spec.passing().boost().until_unix_ms() <= unix_ms) row.spec.mutable_passing()->clear_boost();
+    if (row.spec.passing().quota().until_unix_ms() <= unix_ms) row.spec.mutable_passing()->clear_quota();
   }
   return Load{.rows = std::move(rows),
               .mode = ImportMode::kReplace,
@@ -75,7 +82,25 @@ absl::StatusOr<Load> read_backup(const Request& request) {
               .backup_version = view->version,
               .level = view->region.level,
               .first_serial = view->first_serial,
-              .outage_policy = view->region.outage_policy};
+              .outage_policy = view->region.outage_policy,
+              .counts = view->counts && 1000 * start_of_month(view->counts->at(), 1) > unix_ms ? view->counts
+                                                                                               : nullptr};
+}
+
+// For a backup of another region, whose usage this one lacks.
+void carry_counts(const wire::BackupCounts& counts, std::vector<ImportRow>& rows) {
+  absl::flat_hash_map<std::uint64_t, int> places;
+  for (int i = 0; i < std::min({counts.serials_size(), counts.ingress_size(), counts.egress_size()}); ++i)
+    places[counts.serials(i)] = i;
+  for (ImportRow& row : rows) {
+    const auto place = places.find(row.serial);
+    if (place == places.end()) continue;
+    wire::QuotaMonth& month = *row.spec.mutable_passing()->mutable_quota();
+    month.set_until_unix_ms(1000 * start_of_month(counts.at(), 1));
+    month.set_carried_at(counts.at());
+    month.mutable_carried()->set_ingress(counts.ingress(place->second));
+    month.mutable_carried()->set_egress(counts.egress(place->second));
+  }
 }
 
 void add_faults(Load& load, const ImportPreview& preview) {
@@ -227,6 +252,7 @@ class Loader {
     }
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
     const bool readable = load.problems.empty();
+    if (load.counts && load.first_serial != view.first_serial) carry_counts(*load.counts, load.rows);
     keep_identities(view, load.rows, load.first_serial);
     const ImportPreview preview =
         preview_import(view, load.rows, readable ? load.mode : ImportMode::kReplace);
@@ -280,18 +306,24 @@ absl::Status export_groups(const NodeLink& link, const Request& /*request*/, con
   return absl::OkStatus();
 }
 
-absl::Status back_up(const NodeLink& link, const Request& /*request*/, const Reply& reply) {
+absl::Status back_up(const CountQuotas& count_quotas, const NodeLink& link, const Request& /*request*/,
+                     const Reply& reply) {
   const auto start = [](Instant now, AllocatorNode& node, const auto& finish) {
     node.backup(now, [finish](Instant, auto bytes) { finish(std::move(bytes)); });
   };
   TIDEGATE_ASSIGN(std::string bytes, link.await<std::string>(start));
+  // Without the counts, as while this replica's book is out of order, a backup still has the decisions.
+  const auto counts = std::make_shared<std::promise<std::string>>();
+  count_quotas([counts](std::string part) { counts->set_value(std::move(part)); });
+  if (auto future = counts->get_future(); future.wait_for(kLongestCount) == std::future_status::ready)
+    consensus::append_to_backup(future.get(), bytes);
   reply({.content_type = "application/octet-stream", .body = std::move(bytes)});
   return absl::OkStatus();
 }
 
 }  // namespace
 
-void add_bulk_routes(http::Router& router, const NodeLink& link) {
+void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas count_quotas) {
   using enum http::Access;
   const auto add_slow = [&router](http::Route route) {
     route.timeout = kBulkAttempt;
@@ -306,7 +338,7 @@ void add_bulk_routes(http::Router& router, const NodeLink& link) {
   add_slow({"POST", "/v1/restore", kWrite, handler(link, restore, {"dry_run", "discard_later_changes"}),
             kMaxBulkBodyBytes});
   add_slow({"GET", "/v1/export", kRead, handler(link, export_groups)});
-  add_slow({"GET", "/v1/backup", kRead, handler(link, back_up)});
+  add_slow({"GET", "/v1/backup", kRead, handler(link, std::bind_front(back_up, std::move(count_quotas)))});
   const Action progress = [loader](const NodeLink&, const Request&, const Reply& reply) {
     reply(json_response(loader->progress()));
     return absl::OkStatus();

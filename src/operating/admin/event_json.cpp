@@ -10,6 +10,7 @@
 #include "base/units.h"
 #include "client/words.h"
 #include "config/group.h"
+#include "config/quota.h"
 #include "config/state/members.h"
 
 namespace tidegate::admin {
@@ -53,12 +54,16 @@ const char* kind_of(wire::GroupEvent change) {
   if (!change.has_after()) return "group_deleted";
   const PassingStates was = passing_of(change.before().passing());
   const PassingStates is = passing_of(change.after().passing());
-  if ((was.boost == is.boost) == (was.is_suspended == is.is_suspended)) return "group_changed";
+  const bool tops_up = is.month->extra() > was.month->extra();
+  if (std::ranges::count(std::array{was.boost != is.boost, was.is_suspended != is.is_suspended, tops_up},
+                         true) != 1)
+    return "group_changed";
   change.mutable_before()->clear_passing();
   change.mutable_after()->clear_passing();
   wire::GroupEvent idle;
   *idle.mutable_before() = *idle.mutable_after() = change.before();
   if (change.SerializeAsString() != idle.SerializeAsString()) return "group_changed";
+  if (tops_up) return "group_topped_up";
   if (was.boost != is.boost) return is.boost ? "group_boosted" : "group_boost_ended";
   return is.is_suspended ? "group_suspended" : "group_resumed";
 }
@@ -84,6 +89,17 @@ void describe(const wire::GroupEvent& change, Json& json) {
   }
   json["removed_minimums"] = members_json(change.removed_minimums());
   json["truncated"] = change.truncated();
+}
+
+void describe(const wire::QuotaEvent& quota, Json& json) {
+  const std::uint32_t percent = quota.percent();
+  json["kind"] = percent == 0                   ? "quota_lifted"
+                 : percent < kQuotaMarks.back() ? "quota_warning"
+                                                : "quota_reached";
+  if (percent != 0) json["percent"] = percent;
+  json["used_bytes"] = quota.used();
+  json["allowed_bytes"] = quota.allowance();
+  if (!quota.pool().empty()) json["quota_pool"] = quota.pool();
 }
 
 void describe(const wire::ImportEvent& counts, Json& json) {
@@ -198,7 +214,7 @@ absl::StatusOr<EventCursor> parse_event_cursor(std::string_view text) {
       absl::SimpleAtoi(parts[2], &cursor.position.step))
     return cursor;
   return absl::InvalidArgumentError(
-      fmt::format("after: {} is not a cursor; give an answer's next, or an event's cursor", excerpt(text)));
+      fmt::format("{} is not a cursor; give an answer's next, or an event's cursor", excerpt(text)));
 }
 
 Json event_json(const EventCursor& cursor, const wire::Event& event) {
@@ -216,6 +232,7 @@ Json event_json(const EventCursor& cursor, const wire::Event& event) {
     json["serial"] = event.serial();
   }
   if (event.has_group_change()) describe(event.group_change(), json);
+  if (event.has_quota()) describe(event.quota(), json);
   if (event.has_import()) describe(event.import(), json);
   if (event.has_region_change()) describe(event.region_change(), json);
   if (event.has_condition()) describe(event.condition(), json);

@@ -3,8 +3,10 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/strip.h"
 #include "admin/calls.h"
+#include "admin/group_secret.h"
 #include "admin/limits.h"
 #include "admin/routes.h"
 #include "base/excerpt.h"
@@ -39,8 +41,8 @@ absl::StatusOr<std::string> name_in(const Request& request) {
   return name;
 }
 
-// Saves `change` to the group that the request names, under the request's precondition. A boost's time
-// counts from the request.
+// Saves `change` to the group that the request names, under the request's precondition. The time of a boost
+// or a token counts from the request.
 absl::Status save_change(const NodeLink& link, const Request& request, wire::GroupChange change,
                          const Reply& reply) {
   TIDEGATE_ASSIGN(*change.mutable_name(), name_in(request));
@@ -51,6 +53,8 @@ absl::Status save_change(const NodeLink& link, const Request& request, wire::Gro
     wire::BoostSpec& boost = *change.mutable_passing()->mutable_boost();
     boost.set_until_unix_ms(command.unix_ms() + boost.until_unix_ms());
   }
+  if (const std::int64_t life = change.passing().add_token().until_unix_ms(); life != 0)
+    change.mutable_passing()->mutable_add_token()->set_until_unix_ms(command.unix_ms() + life);
   *command.mutable_groups()->add_changes() = std::move(change);
   save(link, std::move(command), reply);
   return absl::OkStatus();
@@ -100,11 +104,64 @@ absl::Status end_boost(const NodeLink& link, const Request& request, const Reply
   return save_change(link, request, std::move(change), reply);
 }
 
+absl::Status top_up(const NodeLink& link, const Request& request, const Reply& reply) {
+  wire::GroupChange change;
+  wire::QuotaMonth& order = *change.mutable_passing()->mutable_top_up();
+  if (request.method == "POST") {
+    TIDEGATE_ASSIGN(const Json body, parse_json_object(request.body));
+    TIDEGATE_ASSIGN(const std::uint64_t bytes, top_up_from_json(body));
+    order.set_extra(bytes);
+  }
+  return save_change(link, request, std::move(change), reply);
+}
+
 absl::Status set_suspended(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_TRY(check_no_body(request));
   wire::GroupChange change;
   change.mutable_passing()->set_suspended(request.method == "PUT");
   return save_change(link, request, std::move(change), reply);
+}
+
+absl::Status add_token(const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const Json body, parse_json_object(check_no_body(request).ok() ? "{}" : request.body));
+  TIDEGATE_ASSIGN(const std::chrono::seconds life, token_life_from_json(body));
+  TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request, Conditions::kHonoured));
+  const std::string secret =
+      group_secret_for(request, request.path_parameters.at("name"), stamp.idempotency_key());
+  wire::GroupChange change;
+  wire::GroupToken& token = *change.mutable_passing()->mutable_add_token();
+  token.set_digest(digest_of_secret(secret));
+  token.set_until_unix_ms(life / 1ms);
+  const Json made{{"token", secret}, {"id", id_of(token)}};
+  return save_change(link, request, std::move(change), [made, reply](http::Response response) {
+    if (response.status != 200) return reply(std::move(response));
+    Json answer = Json::parse(response.body);
+    answer.update(made);
+    reply(json_response(answer));
+  });
+}
+
+absl::Status revoke_tokens(const NodeLink& link, const Request& request, const Reply& reply) {
+  const std::string id = http::find(request.path_parameters, "id").value_or("");
+  if (!std::ranges::all_of(id, absl::ascii_isxdigit))
+    return absl::InvalidArgumentError("id: give the token's id, as the group's list of tokens has it");
+  wire::GroupChange change;
+  change.mutable_passing()->set_revoke_token(id);
+  return save_change(link, request, std::move(change), reply);
+}
+
+absl::Status list_tokens(const NodeLink& link, const Request& request, const Reply& reply) {
+  link.read(reply, [reply, name = request.path_parameters.at("name")](Instant, AllocatorNode& node) {
+    const GroupPtr group = node.config().find(name);
+    if (!group) return reply(http::error_response(absl::NotFoundError("no group is named " + excerpt(name))));
+    reply(deferred_json([group] {
+      Json tokens = Json::array();
+      for (const wire::GroupToken& token : group->tokens->all())
+        tokens.push_back({{"id", id_of(token)}, {"until", time_json(token.until_unix_ms())}});
+      return Json{{"tokens", std::move(tokens)}};
+    }));
+  });
+  return absl::OkStatus();
 }
 
 Json describe(const Group& group, bool with_members) {
@@ -239,6 +296,12 @@ void add_group_routes(http::Router& router, const NodeLink& link) {
   router.add({"DELETE", "/v1/groups/{name}/boost", kWrite, handler(link, end_boost)});
   for (const char* method : {"PUT", "DELETE"})
     router.add({method, "/v1/groups/{name}/suspension", kWrite, handler(link, set_suspended)});
+  for (const char* method : {"POST", "DELETE"})
+    router.add({method, "/v1/groups/{name}/top-up", kWrite, handler(link, top_up)});
+  router.add({"GET", "/v1/groups/{name}/tokens", kRead, handler(link, list_tokens)});
+  router.add({"POST", "/v1/groups/{name}/tokens", kWrite, handler(link, add_token)});
+  for (const char* pattern : {"/v1/groups/{name}/tokens", "/v1/groups/{name}/tokens/{id}"})
+    router.add({"DELETE", pattern, kWrite, handler(link, revoke_tokens)});
   router.add({"GET", "/v1/addresses/{address}", kRead, handler(link, find_address)});
   router.add({"GET", "/v1/changes", kRead, handler(link, list_changes, {"group", "before", "limit"})});
 }

@@ -54,6 +54,7 @@ class NodeLink {
 
   // Ends every await(), whose task the node may never run.
   void close() const { state_->closed = true; }
+  [[nodiscard]] bool is_closed() const { return state_->closed; }
 
  private:
   struct State {

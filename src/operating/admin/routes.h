@@ -6,7 +6,9 @@
 namespace tidegate::admin {
 
 void add_group_routes(http::Router& router, const NodeLink& link);  // One group at a time, and lists.
-void add_bulk_routes(http::Router& router, const NodeLink& link);   // Import, export, backup and restore.
+
+// Import, export, backup and restore.
+void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas count_quotas);
 
 // Adding and removing nodes.
 void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck check_removal);

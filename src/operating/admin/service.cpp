@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/calls.h"
+#include "admin/customer_gate.h"
 #include "admin/routes.h"
 #include "admin/token_store.h"
 #include "base/status.h"
@@ -34,17 +35,19 @@ class RunningService final : public AdminService {
       : tokens_(token_file), link_(std::move(post)) {}
   ~RunningService() override { link_.close(); }
 
-  absl::Status listen(http::ServerOptions options, http::Router router, HostProblems host_problems,
-                      HostProblems host_notes, RemovalCheck check_removal) {
+  absl::Status listen(AdminOptions host, http::Router router) {
     TIDEGATE_TRY(tokens_.status());
     add_routes(router);
-    admin::add_fleet_routes(router, link_, std::move(check_removal));
+    admin::add_fleet_routes(router, link_, std::move(host.check_removal));
+    admin::add_bulk_routes(router, link_, std::move(host.count_quotas));
     admin::add_limits_routes(router, link_);
     admin::add_upgrade_routes(router, link_);
     admin::add_outage_policy_routes(router, link_);
-    admin::add_status_routes(router, link_, std::move(host_problems), std::move(host_notes));
+    admin::add_status_routes(router, link_, std::move(host.host_problems), std::move(host.host_notes));
+    http::ServerOptions& options = host.http;
     options.threads = std::max(options.threads, kHttpThreads);
     options.authenticate = [this](std::string_view secret) { return tokens_.authenticate(secret); };
+    options.guests = admin::customer_gate(link_);
     TIDEGATE_ASSIGN(server_, http::Server::start(std::move(options), std::move(router)));
     return absl::OkStatus();
   }
@@ -55,7 +58,6 @@ class RunningService final : public AdminService {
  private:
   void add_routes(http::Router& router) {
     admin::add_group_routes(router, link_);
-    admin::add_bulk_routes(router, link_);
     admin::add_event_routes(router, link_);
     const admin::Action tokens = [this](const admin::NodeLink&, const http::Request&,
                                         const http::Reply& reply) {
@@ -78,8 +80,7 @@ absl::StatusOr<std::unique_ptr<AdminService>> AdminService::start(AdminOptions o
                                                                   http::Router router) {
   start_sodium();
   auto service = std::make_unique<RunningService>(options.token_file, std::move(post));
-  TIDEGATE_TRY(service->listen(std::move(options.http), std::move(router), std::move(options.host_problems),
-                               std::move(options.host_notes), std::move(options.check_removal)));
+  TIDEGATE_TRY(service->listen(std::move(options), std::move(router)));
   return service;
 }
 

@@ -29,6 +29,10 @@ using HostProblems = std::function<std::vector<std::string>(Instant now)>;
 using RemovalCheck =
     std::function<absl::Status(NodeId leaver, const std::vector<NodeId>& remaining, bool for_good)>;
 
+// Calls `done` with the month's counts of the quotas, as part of an image, or with nothing. Any thread may
+// call either.
+using CountQuotas = std::function<void(std::function<void(std::string image_part)> done)>;
+
 struct AdminOptions {
   http::ServerOptions http;  // The service supplies `authenticate`.
 
@@ -38,6 +42,7 @@ struct AdminOptions {
   HostProblems host_problems = [](Instant) { return std::vector<std::string>(); };
   HostProblems host_notes = host_problems;  // These leave the region healthy.
   RemovalCheck check_removal = [](NodeId, const std::vector<NodeId>&, bool) { return absl::OkStatus(); };
+  CountQuotas count_quotas = [](const auto& done) { done(""); };
 };
 
 // Copies what `status` goes by, on the node's thread. What it returns counts the problems, on any.

@@ -45,6 +45,10 @@ struct GroupEdit {
   std::optional<bool> is_protected;
   std::vector<Prefix> remove_minimums;
   std::vector<Minimum> set_minimums;  // A rate of zero stays as it is.
+  std::optional<QuotaDirection> quota_direction;
+  std::optional<std::uint64_t> quota;  // Zero removes it, as an empty name leaves the pool.
+  std::optional<Rate> over_quota;
+  std::optional<std::string> quota_pool;
 };
 
 // An idempotency key that no other call has.

@@ -16,6 +16,7 @@
 #include "base/units.h"
 #include "client/words.h"
 #include "config/group.h"
+#include "config/quota.h"
 #include "config/state/passing.h"
 
 namespace tidegate {
@@ -42,14 +43,45 @@ absl::StatusOr<bool> read_as(bool /*type*/, const Json& value) {
   return value.get<bool>();
 }
 
+absl::StatusOr<QuotaDirection> read_as(QuotaDirection /*type*/, const Json& value) {
+  return value.is_string() ? parse_quota_direction(value.get_ref<const std::string&>())
+                           : wrong_type("both, ingress or egress", value);
+}
+
+absl::StatusOr<std::string> read_as(const std::string& /*type*/, const Json& value) {
+  return value.is_string() ? parse_pool(value.get_ref<const std::string&>())
+                           : wrong_type("a name in quotes", value);
+}
+
+// A string, or the digits of a whole number such as 2e8.
+std::optional<std::string> text_of_amount(const Json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  if (value.is_number_unsigned()) return value.dump();
+  const double number = value.is_number_float() ? value.get<double>() : -1;
+  if (number < 0 || number >= 0x1p53 || std::trunc(number) != number) return std::nullopt;
+  return std::to_string(static_cast<std::uint64_t>(number));
+}
+
+absl::StatusOr<std::uint64_t> read_bytes(const Json& value,
+                                         absl::StatusOr<std::uint64_t> (*parse)(std::string_view)) {
+  const std::optional<std::string> text = text_of_amount(value);
+  return text ? parse(*text) : wrong_type(R"(a whole number of bytes, or a volume such as "20TB")", value);
+}
+
+absl::StatusOr<std::uint64_t> read_as(std::uint64_t /*type*/, const Json& value) {
+  return read_bytes(value, parse_quota);
+}
+
 Json json_of(Rate cap) { return cap_json(cap); }
 Json json_of(Mode mode) { return to_string(mode); }
-Json json_of(bool flag) { return flag; }
+Json json_of(QuotaDirection direction) { return to_string(direction); }
+Json json_of(const auto& plain) { return plain; }
 
-Json plan_json(const auto& edit) {
+Json plan_json(const auto& edit, bool is_whole = true) {
   Json json = Json::object();
-  const auto write = [&json](const auto& field, const auto& value) {
-    if (value) json[field.name] = json_of(*value);
+  const auto write = [&](const auto& field, const auto& value) {
+    if (value && !is_unset(field, *value)) json[field.name] = json_of(*value);
+    if (value && is_unset(field, *value) && !is_whole) json[field.name] = "none";
   };
   for_each_plan_field(write, edit);
   return json;
@@ -97,8 +129,13 @@ class FieldReader {
 
   void plan(auto& edit, bool is_whole) {
     const auto read_field = [&]<typename Value>(const auto& field, std::optional<Value>& into) {
-      const auto read = [](const Json& value) { return read_as(Value{}, value); };
-      is_whole&& field.is_required ? required(field.name, into, read) : optional(field.name, into, read);
+      const auto read = [&field](const Json& value) {
+        const bool unsets = field.presence == Presence::kRare && value.is_string() &&
+                            is_none(value.get_ref<const std::string&>());
+        return unsets ? Value{} : read_as(Value{}, value);
+      };
+      const bool is_required = is_whole && field.presence == Presence::kRequired;
+      is_required ? required(field.name, into, read) : optional(field.name, into, read);
     };
     for_each_plan_field(read_field, edit);
   }
@@ -185,7 +222,7 @@ absl::StatusOr<Rate> read_boost_cap(const Json& value) {
   return cap;
 }
 
-absl::StatusOr<std::chrono::seconds> read_boost_length(const Json& value) {
+absl::StatusOr<std::chrono::seconds> read_length(const Json& value) {
   const auto length = value.is_string() ? parse_length(value.get_ref<const std::string&>()) : std::nullopt;
   if (length && *length >= std::chrono::seconds{1} && *length <= std::chrono::days{366}) return *length;
   return wrong_type(R"(from "1s" to "366d", such as "90m", "6h" or "7d")", value);
@@ -239,13 +276,7 @@ class BodyGuard {
 }  // namespace
 
 absl::StatusOr<Rate> read_cap(const Json& value) {
-  if (value.is_string()) return parse_cap(value.get_ref<const std::string&>());
-  if (value.is_number_unsigned()) return parse_cap(value.dump());
-  if (value.is_number_float()) {  // Such as 2e8.
-    const auto number = value.get<double>();
-    if (number >= 0 && number < 0x1p53 && std::trunc(number) == number)
-      return parse_cap(std::to_string(static_cast<std::uint64_t>(number)));
-  }
+  if (const std::optional<std::string> text = text_of_amount(value)) return parse_cap(*text);
   return wrong_type(R"(a whole number of bits a second, a rate such as "200Mbps", "unlimited" or "blocked")",
                     value);
 }
@@ -304,7 +335,7 @@ Json to_json(const GroupDefinition& group) {
 }
 
 Json to_json(const GroupEdit& edit) {
-  Json json = plan_json(edit);
+  Json json = plan_json(edit, /*is_whole=*/false);
   if (!edit.add.empty()) json["add_members"] = to_json(edit.add);
   if (!edit.remove.empty()) json["remove_members"] = to_json(edit.remove);
   if (!edit.move.empty()) json["move_members"] = to_json(edit.move);
@@ -321,20 +352,34 @@ Json time_json(std::int64_t unix_ms) {
 }
 
 void add_in_force(const GroupPlan& plan, const PassingStates& passing, Json& group) {
-  if (passing == PassingStates{}) return;
   const GroupLimits limits = limits_in_force(plan, passing);
   std::vector<std::string> words;
   describe_passing({}, passing, words);
+  const bool is_over = quota_use(plan, *passing.month).is_over();
+  if (is_over)
+    words.push_back(
+        fmt::format("over its quota until {:%F}", fmt::gmtime(passing.month->until_unix_ms() / 1000)));
+  if (words.empty()) return;
   Json& json = group["in_force"] = {{"ingress_cap", cap_json(limits.caps[0])},
                                     {"egress_cap", cap_json(limits.caps[1])},
                                     {"suspended", passing.is_suspended},
                                     {"boost", nullptr},
                                     {"summary", fmt::to_string(fmt::join(words, "; "))}};
+  if (plan.has_quota()) json["quota_reached"] = is_over;
+  if (passing.month->extra() != 0) json["top_up"] = passing.month->extra();
   for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
     if (const Rate cap = passing.boost.caps.at(static_cast<std::size_t>(direction)); cap != Rate{})
       json["boost"][cap_field(direction)] = cap_json(cap);
   }
   if (passing.boost) json["boost"]["until"] = time_json(passing.boost.until_unix_ms);
+}
+
+GroupPlan plan_in(const Json& group) {
+  PlanEdit edit;
+  FieldReader(group).plan(edit, /*is_whole=*/false);
+  GroupPlan plan;
+  apply_edit(edit, plan);
+  return plan;
 }
 
 absl::StatusOr<Boost> boost_from_json(const Json& object) {
@@ -343,12 +388,29 @@ absl::StatusOr<Boost> boost_from_json(const Json& object) {
   FieldReader reader(object);
   reader.optional("ingress_cap", boost.caps[0], read_boost_cap);
   reader.optional("egress_cap", boost.caps[1], read_boost_cap);
-  reader.required("for", length, read_boost_length);
+  reader.required("for", length, read_length);
   TIDEGATE_TRY(reader.finish());
   if (std::ranges::max(boost.caps) == Rate{})
     return absl::InvalidArgumentError("body: needs an ingress_cap, an egress_cap or both");
   boost.until_unix_ms = std::chrono::milliseconds(length).count();
   return boost;
+}
+
+absl::StatusOr<std::uint64_t> top_up_from_json(const Json& object) {
+  std::uint64_t bytes = 0;
+  FieldReader reader(object);
+  reader.required("bytes", bytes, [](const Json& value) { return read_bytes(value, parse_bytes); });
+  TIDEGATE_TRY(reader.finish());
+  if (bytes == 0) return absl::InvalidArgumentError("bytes: must be more than 0");
+  return bytes;
+}
+
+absl::StatusOr<std::chrono::seconds> token_life_from_json(const Json& object) {
+  std::chrono::seconds length{};
+  FieldReader reader(object);
+  reader.optional("for", length, read_length);
+  TIDEGATE_TRY(reader.finish());
+  return length;
 }
 
 absl::StatusOr<GroupDefinition> group_from_json(std::string_view name, const Json& object) {

@@ -36,8 +36,17 @@ using Json = nlohmann::ordered_json;
 // Adds `in_force` to a group's object, if any passing state applies to it.
 void add_in_force(const GroupPlan& plan, const PassingStates& passing, Json& group);
 
+// The plan in a group's object, as far as it can be read.
+[[nodiscard]] GroupPlan plan_in(const Json& group);
+
 // The body of a call for a boost. Its end is counted from 0.
 [[nodiscard]] absl::StatusOr<Boost> boost_from_json(const Json& object);
+
+// Of a call for a top-up: its bytes.
+[[nodiscard]] absl::StatusOr<std::uint64_t> top_up_from_json(const Json& object);
+
+// Of a call for a group's token: how long it is to last. Zero if it does not expire.
+[[nodiscard]] absl::StatusOr<std::chrono::seconds> token_life_from_json(const Json& object);
 
 // Takes what a GET returned, too: `version`, `in_force` and `member_count` are ignored, and `name` must
 // agree.

@@ -151,11 +151,12 @@ void print_direction(const std::string& name, const Json& direction, bool all_se
           : fmt::format(" (now {})", printable(cap_in_words(direction.at("current_cap"))));
   say("\n{}, cap {}{}\n  {}\n", name, printable(caps_in_words(direction.at("caps"))), now,
       text(direction.at("summary")));
-  if (direction.at("servers").empty()) return;
+  const bool has_servers = !direction.at("servers").empty();  // A group's own token is shown none.
+  if (!has_servers && direction.at("offered").at("bytes") == 0) return;
   print_rates(direction);
   print_talkers(direction);
   print_episodes(direction);
-  print_servers(direction.at("servers"), all_servers);
+  if (has_servers) print_servers(direction.at("servers"), all_servers);
 }
 
 void print_missing(const Json& missing) {

@@ -5,6 +5,7 @@
 namespace tidegate::commands {
 
 void add_group_commands(CLI::App& app);     // group, member
+void add_plan_commands(CLI::App& group);    // group suspend, resume, quota, top-up, token
 void add_status_commands(CLI::App& app);    // status, changes, rollout
 void add_bulk_commands(CLI::App& app);      // import, export, backup, restore
 void add_fleet_commands(CLI::App& app);     // fleet

@@ -6,8 +6,9 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "commands/families.h"
-#include "commands/output.h"
+#include "commands/group_write.h"
 #include "commands/text_table.h"
+#include "config/quota.h"
 #include "config/state/members.h"
 #include "config/state/minimums.h"
 #include "csv/groups_file.h"
@@ -18,43 +19,6 @@ namespace {
 constexpr int kTriesAgainstOtherWriters = 5;
 constexpr std::size_t kMembersShown = 50;
 constexpr const char* kNoMemberNamed = "no address is named; to remove every member, give --no-members";
-
-// A command that changes one group. Its fields are filled in when it is parsed.
-struct Write {
-  std::string group;
-  WriteOptions options;
-  std::shared_ptr<WaitOptions> wait;
-  std::shared_ptr<Target> target;
-
-  void run(std::string_view done,
-           const std::function<absl::StatusOr<std::uint64_t>(ApiClient&)>& change) const {
-    ApiClient client = connect(*target);
-    const std::uint64_t version = or_fail(change(client));
-    const bool changed = client.last_write_changed();
-    report_rollout(client, *target, *wait,
-                   fmt::format("{} {} at version {}.\n", changed ? done : "Nothing to change in",
-                               printable(group), version),
-                   {{"name", group}, {"version", version}, {"changed", changed}});
-  }
-};
-
-std::shared_ptr<Write> add_write_options(CLI::App& command) {
-  auto write = std::make_shared<Write>();
-  command.add_option("group", write->group, "The group's name")->required();
-  command.add_option("--if-version", write->options.if_version,
-                     "Only if the group is at this version; 0 if it must be new");
-  command.add_option("--idempotency-key", write->options.idempotency_key,
-                     "A repeat of this command with the same key changes nothing");
-  write->wait = add_wait_options(command);
-  write->target = add_target_options(command);
-  return write;
-}
-
-template <typename Value>
-Value valid(std::string_view option, absl::StatusOr<Value> parsed) {
-  if (!parsed.ok()) fail(in_context(option, parsed.status()));
-  return *std::move(parsed);
-}
 
 struct MemberList {
   std::vector<std::string> words;
@@ -91,6 +55,10 @@ struct Settings {
   std::optional<std::string> cap;
   std::optional<bool> shadow;
   std::optional<bool> is_protected;
+  std::optional<std::string> quota;
+  std::optional<std::string> over_quota;
+  std::optional<std::string> quota_direction;
+  std::optional<std::string> quota_pool;
   MemberList members;
   bool no_members = false;
   bool replace = false;
@@ -108,6 +76,12 @@ struct Settings {
     if (cap) edit.ingress_cap = edit.egress_cap = valid("--cap", parse_cap(*cap));
     if (ingress_cap) edit.ingress_cap = valid("--ingress-cap", parse_cap(*ingress_cap));
     if (egress_cap) edit.egress_cap = valid("--egress-cap", parse_cap(*egress_cap));
+    if (quota) edit.quota = is_none(*quota) ? 0 : valid("--quota", parse_quota(*quota));
+    if (over_quota) edit.over_quota = valid("--over-quota", parse_cap(*over_quota));
+    if (quota_direction)
+      edit.quota_direction = valid("--quota-direction", parse_quota_direction(*quota_direction));
+    if (quota_pool)
+      edit.quota_pool = is_none(*quota_pool) ? "" : valid("--quota-pool", parse_pool(*quota_pool));
     return edit;
   }
 };
@@ -205,6 +179,18 @@ void add_set(CLI::App& parent) {
              "Enforce the caps");
   add_switch(command, "protected", settings->is_protected, "Refuse to delete the group",
              "Allow the group to be deleted again");
+  command.add_option("--quota", settings->quota, "The bytes of a calendar month, such as 20TB; or none")
+      ->type_name("BYTES");
+  command.add_option("--over-quota", settings->over_quota, "The cap after them, such as 10Mbps or blocked")
+      ->type_name("RATE");
+  command
+      .add_option("--quota-direction", settings->quota_direction,
+                  "What counts, and is then capped; at first both")
+      ->type_name("both|ingress|egress");
+  command
+      .add_option("--quota-pool", settings->quota_pool,
+                  "Groups that name one pool share the sum of their quotas; or none")
+      ->type_name("NAME");
   command
       .add_option("--members,--member", settings->members.words,
                   "All its addresses and prefixes, perhaps as IP@NETWORK or default:IP")
@@ -255,16 +241,6 @@ void add_boost(CLI::App& parent) {
   });
 }
 
-void add_suspension(CLI::App& parent, const char* name, const char* about, const char* method,
-                    const char* done) {
-  CLI::App& command = *parent.add_subcommand(name, about);
-  command.callback([=, write = add_write_options(command)] {
-    write->run(done, [&](ApiClient& client) {
-      return client.write_state(method, write->group, "suspension", "", write->options);
-    });
-  });
-}
-
 std::string cap_cell(const Json& cap) {
   return cap.is_string() ? cell(cap) : to_string(Rate{cap.get<std::uint64_t>()});
 }
@@ -285,6 +261,7 @@ std::string rate_table(const char* title, const std::string& suffix, const Json&
 std::string notes_on(const Json& group) {
   std::vector<std::string> notes;
   if (group.contains("in_force")) notes.push_back(printable(cell(group["in_force"].at("summary"))));
+  if (group.contains("over_quota")) notes.push_back(describe_quota(plan_in(group)));
   if (group.value("protected", false)) notes.emplace_back("protected");
   if (group.at("shadow") == true) notes.emplace_back(kShadowNote);
   return fmt::to_string(fmt::join(notes, "; "));
@@ -450,8 +427,7 @@ void add_group_commands(CLI::App& app) {
   add_list(group);
   add_delete(group);
   add_boost(group);
-  add_suspension(group, "suspend", "Block all of a group's traffic; its plan stays", "PUT", "Suspended");
-  add_suspension(group, "resume", "End a suspension, so that the plan applies again", "DELETE", "Resumed");
+  add_plan_commands(group);
 
   CLI::App& member =
       *app.add_subcommand("member", "Add, remove, move and find addresses")->require_subcommand(1);

@@ -53,6 +53,7 @@ void add_rates(CLI::App& app) {
                 "offered, forwarded, dropped, dropped_below_cap, loss, fill or serial")
       ->type_name("ORDER")
       ->default_str("offered");
+  add_parameter(command, query, "group", "Only this group")->type_name("NAME");
   auto* limit =
       add_parameter(command, query, "limit", "List this many")->type_name("COUNT")->default_str("20");
   const auto* all = command.add_flag("--all")->description("List them all")->excludes(limit);
@@ -82,8 +83,9 @@ void add_rates(CLI::App& app) {
     say("At {} UTC: {} busy, {} at a cap, {} losing packets.\n", plain_time(answer.at("at")),
         text(answer.at("busy_groups")), text(answer.at("groups_at_cap")), text(answer.at("groups_losing")));
     if (answer.at("complete") != true) {
+      const std::vector<std::string> missing = answer.at("missing");
       say("Incomplete: this leaves out the traffic of {}.\n",
-          printable(fmt::format("{}", fmt::join(answer.at("missing").get<std::vector<std::string>>(), " "))));
+          missing.empty() ? "some servers" : printable(fmt::format("{}", fmt::join(missing, " "))));
     }
     if (rows.size() > 1) say("\n{}", align_columns(rows));
     if (!answer.at("next").is_null()) say("--all lists the rest.\n");
@@ -114,7 +116,8 @@ void print_events(ApiClient& client, http::Fields query, bool follow, bool as_js
     has_begun = true;
     is_lost = false;
     for (const Json& event : page.at("events")) as_json ? print(to_text(event)) : print_event(event);
-    query = {{"after", page.at("next")}};
+    query.erase("last");
+    query["after"] = page.at("next");
     if (follow) {
       query["wait"] = std::to_string(kFollowWait.count());
     } else if (page.at("more") != true) {
@@ -135,10 +138,11 @@ void add_events(CLI::App& app) {
       add_parameter(command, query, "after", "Start after this cursor")->type_name("CURSOR")->excludes(last);
   const auto* all =
       command.add_flag("--all")->description("Start with the oldest that is kept")->excludes(last, after);
+  add_parameter(command, query, "group", "Only those about this group")->type_name("NAME");
   const auto* follow = command.add_flag("--follow")->description("Go on printing events as they happen");
   command.callback([=, target = add_target_options(command)] {
     ApiClient client = connect(*target);
-    if (query->empty() && all->count() == 0) (*query)["last"] = "20";
+    if (after->count() + all->count() == 0) query->try_emplace("last", "20");
     print_events(client, *query, follow->count() > 0, target->json);
   });
 }

@@ -21,6 +21,10 @@ struct GroupDefinition {
   std::vector<Ceiling> ceilings;
   std::optional<bool> is_protected;  // From deletion. Unless it is stated, a group stays as it is.
   std::vector<Minimum> minimums;
+  QuotaDirection quota_direction = QuotaDirection::kBoth;
+  std::uint64_t quota = 0;
+  Rate over_quota;
+  std::string quota_pool;
 
   bool operator==(const GroupDefinition&) const = default;
 
@@ -34,5 +38,14 @@ struct GroupDefinition {
 
 // In any letter case. An error quotes the text and gives the cause; the caller adds the field's name.
 [[nodiscard]] absl::StatusOr<Mode> parse_mode(std::string_view text);
+[[nodiscard]] absl::StatusOr<QuotaDirection> parse_quota_direction(std::string_view text);
+[[nodiscard]] std::string_view to_string(QuotaDirection direction);
+
+// The same for a volume above zero, and for the name of a pool.
+[[nodiscard]] absl::StatusOr<std::uint64_t> parse_quota(std::string_view text);
+[[nodiscard]] absl::StatusOr<std::string> parse_pool(std::string_view text);
+
+// Whether it is the word that unsets a rare field.
+[[nodiscard]] bool is_none(std::string_view text);
 
 }  // namespace tidegate

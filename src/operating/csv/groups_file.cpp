@@ -38,7 +38,7 @@ absl::StatusOr<bool> parse_flag(const std::string& cell) {
 
 bool is_flag(const std::string& cell) { return parse_flag(cell).ok(); }
 
-constexpr std::array<Column, 10> kColumns{
+constexpr std::array<Column, 14> kColumns{
     {{"name"},
      {"mode"},
      {"ingress_cap"},
@@ -48,6 +48,10 @@ constexpr std::array<Column, 10> kColumns{
      {.name = "ceilings", .required = false, .is_list = lists_rates},
      {.name = "protected", .required = false, .is_flag = is_flag},
      {.name = "minimums", .required = false, .is_list = lists_rates},
+     {.name = "quota", .required = false},
+     {.name = "over_quota", .required = false},
+     {.name = "quota_direction", .required = false},
+     {.name = "quota_pool", .required = false},
      {.name = "last_row", .required = false, .is_flag = is_flag}}};
 
 // A column's place in a Row.
@@ -60,6 +64,7 @@ constexpr std::size_t kMembers = cell_of("members");
 constexpr std::size_t kCeilings = cell_of("ceilings");
 constexpr std::size_t kProtected = cell_of("protected");
 constexpr std::size_t kMinimums = cell_of("minimums");
+constexpr std::size_t kQuota = cell_of("quota");
 constexpr std::size_t kLastRow = cell_of("last_row");
 
 // Respells the numbers that spreadsheets write, where they can mean only one thing. `1,500` stays an error.
@@ -71,6 +76,28 @@ std::string plain_number(const std::string& cell) {
   if (std::smatch parts; std::regex_match(cell, parts, grouped)) std::erase(text, parts.str(1).front());
   if (std::regex_match(cell, decimal_comma)) std::ranges::replace(text, ',', '.');
   return std::regex_match(text, exponent) ? fmt::format("{:.3f}", std::stod(text)) : text;
+}
+
+// A number with a unit. `spell` writes it as an export does.
+template <typename Value>
+absl::StatusOr<Value> parse_number_cell(const std::string& cell, char separator,
+                                        absl::StatusOr<Value> (*parse)(std::string_view),
+                                        std::string (*spell)(Value)) {
+  constexpr std::size_t kLongest = 64;  // std::regex recurses on each character.
+  static const std::regex one_point(R"([1-9]\d{0,2}\.\d{3} ?[a-zA-Z/]*)");
+  auto value = parse(cell);
+  if (cell.size() > kLongest) return value;
+  if (!value.ok()) {
+    const auto respelt = parse(plain_number(cell));
+    return respelt.ok() ? respelt : value;
+  }
+  // Semicolons and tabs may come from where a point separates thousands. A cell that is as we export it was
+  // left alone.
+  if (separator != ',' && std::regex_match(cell, one_point) && cell != spell(*value)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "{} is ambiguous: its point can separate thousands. Write it without one", excerpt(cell)));
+  }
+  return value;
 }
 
 absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {
@@ -85,6 +112,17 @@ absl::StatusOr<Rate> parse_cap_cell(const std::string& cell, char separator) {
 auto parse_cell(const std::string& cell, char separator, Rate) { return parse_cap_cell(cell, separator); }
 auto parse_cell(const std::string& cell, char /*separator*/, Mode) { return parse_mode(cell); }
 auto parse_cell(const std::string& cell, char /*separator*/, bool) { return parse_flag(cell); }
+auto parse_cell(const std::string& cell, char /*separator*/, QuotaDirection) {
+  return parse_quota_direction(cell);
+}
+auto parse_cell(const std::string& cell, char /*separator*/, const std::string& /*type*/) {
+  return parse_pool(cell);
+}
+auto parse_cell(const std::string& cell, char separator, std::uint64_t /*type*/) {
+  return parse_number_cell(cell, separator, parse_quota, bytes_to_string);
+}
+std::string cell_text(std::uint64_t bytes) { return bytes_to_string(bytes); }
+std::string cell_text(const std::string& text) { return text; }
 std::string cell_text(bool flag) { return flag ? "true" : "false"; }
 std::string cell_text(auto value) { return std::string(to_string(value)); }
 
@@ -164,6 +202,7 @@ absl::StatusOr<GroupDefinition> parse_group(const Row& row) {
   const auto read_field = [&]<typename Value>(const auto& field, std::optional<Value>& into) {
     const std::size_t cell = cell_of(field.name);
     if (!kColumns.at(cell).required && row.cells[cell].empty()) return;
+    if (field.presence == Presence::kRare && is_none(row.cells[cell])) return;
     read(cell, into, [&row](const std::string& text) { return parse_cell(text, row.separator, Value{}); });
   };
   for_each_plan_field(read_field, plan);
@@ -247,7 +286,8 @@ std::vector<std::string_view> shown(ExtraColumns extra, const auto& text_of) {
   std::vector<std::string_view> texts;
   for (std::size_t cell = 0; cell < kColumns.size(); ++cell) {
     if ((cell != kCeilings || extra.ceilings) && (cell != kProtected || extra.protection) &&
-        (cell != kMinimums || extra.minimums) && (cell != kLastRow || extra.last_row))
+        (cell != kMinimums || extra.minimums) &&
+        (cell < kQuota || (cell == kLastRow ? extra.last_row : extra.quotas)))
       texts.emplace_back(text_of(cell));
   }
   return texts;
@@ -256,21 +296,7 @@ std::vector<std::string_view> shown(ExtraColumns extra, const auto& text_of) {
 }  // namespace
 
 absl::StatusOr<Rate> parse_rate_cell(const std::string& cell, char separator) {
-  constexpr std::size_t kLongest = 64;  // std::regex recurses on each character.
-  static const std::regex one_point(R"([1-9]\d{0,2}\.\d{3} ?[a-zA-Z/]*)");
-  auto rate = parse_rate(cell);
-  if (cell.size() > kLongest) return rate;
-  if (!rate.ok()) {
-    const auto respelt = parse_rate(plain_number(cell));
-    return respelt.ok() ? respelt : rate;
-  }
-  // Semicolons and tabs may come from where a point separates thousands. A cell that is as we export it was
-  // left alone.
-  if (separator != ',' && std::regex_match(cell, one_point) && cell != to_string(*rate)) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{} is ambiguous: its point can separate thousands. Write it without one", excerpt(cell)));
-  }
-  return rate;
+  return parse_number_cell<Rate>(cell, separator, parse_rate, tidegate::to_string);
 }
 
 absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
@@ -361,7 +387,8 @@ void append_group(std::string& text, const GroupDefinition& group, ExtraColumns 
   cells[kLastRow] = cell_text(is_last);
   const PlanEdit plan = group.plan();
   const auto write = [&]<typename Value>(const auto& field, const std::optional<Value>& value) {
-    cells.at(cell_of(field.name)) = cell_text(value.value_or(Value{}));
+    if (!is_unset(field, value.value_or(Value{})))
+      cells.at(cell_of(field.name)) = cell_text(value.value_or(Value{}));
   };
   for_each_plan_field(write, plan);
   append_row(text, shown(extra, [&cells](std::size_t cell) -> std::string_view { return cells.at(cell); }));

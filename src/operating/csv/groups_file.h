@@ -11,7 +11,7 @@
 #include "csv/table.h"
 
 // The table `name,mode,ingress_cap,egress_cap,members`, with the optional columns `shadow`, `ceilings`,
-// `protected`, `minimums` and `last_row`.
+// `protected`, `minimums`, those of a quota and `last_row`.
 namespace tidegate::csv {
 
 struct GroupsFile {
@@ -46,13 +46,17 @@ struct ExtraColumns {
   bool protection = false;
   bool minimums = false;
   bool last_row = false;  // By which a reader knows that the file is whole.
+  bool quotas = false;
 
   static bool is_protected(const Group& group) { return group.plan.is_protected; }
   static bool is_protected(const GroupDefinition& group) { return group.is_protected == true; }
+  static bool has_quota(const Group& group) { return group.plan.has_quota(); }
+  static bool has_quota(const GroupDefinition& group) { return group.over_quota != Rate{}; }
 
   void add_for(const auto& group) {
     ceilings |= !group.ceilings.empty();
     minimums |= !group.minimums.empty();
+    quotas |= has_quota(group);
     protection |= is_protected(group);
   }
 };

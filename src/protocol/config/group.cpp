@@ -1,5 +1,6 @@
 #include "config/group.h"
 
+#include <absl/numeric/int128.h>
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
@@ -20,6 +21,41 @@ void Group::derive_limits() {
   limits.serial = serial;
 }
 
+std::int64_t Group::next_end() const {
+  std::int64_t next = 0;
+  const auto note = [&next](std::int64_t end) { next = end != 0 && (next == 0 || end < next) ? end : next; };
+  note(passing.boost.until_unix_ms);
+  note(passing.month->until_unix_ms());
+  for (const wire::GroupToken& token : tokens->all()) note(token.until_unix_ms());
+  return next;
+}
+
+// A table holds only plans. A backup has its own states, but a group that has lived on knows its month
+// better.
+void Group::succeed(const Group* live, bool is_from_backup) {
+  const bool lives_on = live != nullptr && live->limits.serial == limits.serial;
+  if (!is_from_backup) passing = live != nullptr ? live->passing : PassingStates{};
+  if (lives_on && live->passing.month) passing.month = live->passing.month;
+  tokens = lives_on ? live->tokens : GroupTokens();
+  derive_limits();
+}
+
+std::vector<Minimum> minimums_in(const GroupPtr& group) {
+  if (!group) return {};
+  std::vector<Minimum> minimums = group->minimums;
+  for (std::size_t i = 0; i < group->limits.caps.size(); ++i) {
+    const Rate cap = group->limits.caps[i];
+    std::uint64_t sum = 0;
+    for (const Minimum& minimum : minimums) sum += minimum.rates[i].bits_per_second;
+    if (sum <= cap.bits_per_second || cap == kBlocked) continue;
+    for (Minimum& minimum : minimums) {
+      std::uint64_t& bits = minimum.rates[i].bits_per_second;
+      bits = absl::Uint128Low64(absl::uint128(bits) * cap.bits_per_second / sum);
+    }
+  }
+  return minimums;
+}
+
 void Group::set_members(std::span<const Prefix> members, std::span<const Prefix> cover) {
   member_count = members.size();
   member_weight = weight_of(members);
@@ -37,8 +73,9 @@ wire::GroupSpec Group::spec() const {
 }
 
 bool Group::is_like(const Group& other) const {
-  return plan == other.plan && passing == other.passing && limits.serial == other.limits.serial &&
-         packed_members == other.packed_members && minimums == other.minimums &&
+  return plan == other.plan && passing == other.passing && tokens == other.tokens &&
+         limits.serial == other.limits.serial && packed_members == other.packed_members &&
+         minimums == other.minimums &&
          std::ranges::equal(ceilings, other.ceilings,
                             [](const Ceiling& a, const Ceiling& b) { return a == b; });
 }
@@ -115,7 +152,11 @@ std::optional<Refusal> edit_plan(const PlanEdit& edit, Rate min_cap, bool may_be
     if (auto refusal = cap ? check_cap(*cap, direction, min_cap, may_be_unlimited) : std::nullopt)
       return refusal;
   }
-  apply_edit(edit, group.plan);
+  if (const Rate cap = edit.over_quota.value_or(Rate{}); cap != Rate{}) {
+    if (auto refusal = check_cap(cap, Direction::kIngress, min_cap, /*may_be_unlimited=*/true))
+      return Refusal{.field = "over_quota", .message = refusal->message};
+  }
+  amend(edit, group.plan);
   group.derive_limits();
   return std::nullopt;
 }

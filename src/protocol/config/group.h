@@ -17,6 +17,7 @@
 #include "config/state/packed_list.h"
 #include "config/state/paged_vector.h"
 #include "config/state/refusal.h"
+#include "config/tokens.h"
 #include "wire/config.pb.h"
 
 namespace tidegate {
@@ -63,6 +64,7 @@ struct Group {
   ConfigVersion version = 0;  // Rises with each change to this group.
   GroupPlan plan;
   PassingStates passing;
+  GroupTokens tokens;
   std::size_t member_count = 0;
   std::size_t member_weight = 0;
   std::size_t mapped_count = 0;  // See mapped_members.h.
@@ -72,6 +74,12 @@ struct Group {
   std::vector<Minimum> minimums;        // Likewise.
 
   void derive_limits();  // After any change of `plan` or `passing`.
+
+  // When its boost, its month or a token next runs out, in Unix milliseconds. Zero if none will.
+  [[nodiscard]] std::int64_t next_end() const;
+
+  // For one that is to take the place of `live`, which may be null: it keeps what no file brings.
+  void succeed(const Group* live, bool is_from_backup);
 
   [[nodiscard]] std::vector<Prefix> members() const { return packed_members.unpack(); }
   [[nodiscard]] std::vector<Prefix> cover() const { return disjoint().unpack(); }
@@ -104,9 +112,8 @@ using GroupPtr = std::shared_ptr<const Group>;
 
 [[nodiscard]] inline std::size_t members_in(const GroupPtr& group) { return group ? group->member_count : 0; }
 
-[[nodiscard]] inline std::span<const Minimum> minimums_in(const GroupPtr& group) {
-  return group ? group->minimums : std::span<const Minimum>();
-}
+// Those in force. Where a quota has lowered a cap below their sum, they shrink alike to fit it.
+[[nodiscard]] std::vector<Minimum> minimums_in(const GroupPtr& group);
 
 // What the limits of a region count.
 struct RegionSize {

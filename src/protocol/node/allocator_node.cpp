@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "config/feed/feed_service.h"
+#include "config/quota.h"
 #include "config/state/machine.h"
 #include "lease/timing.h"
 #include "lease/voter/service.h"
@@ -351,16 +352,19 @@ void AllocatorNode::note_region_time(Instant now, std::chrono::seconds since_epo
   parts_->housekeeper.note_region_time(now, since_epoch);
 }
 
+std::int64_t AllocatorNode::region_unix_ms(Instant now) const {
+  return parts_->housekeeper.plans().unix_ms(now);
+}
+
 void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitted done,
                                     std::stop_token called_off) {
   parts_->follow_consensus(now);
   if (called_off.stop_requested()) return done(now, absl::AbortedError("the caller hung up"));
   if (!has(region().level, kPassingStates) &&
-      std::ranges::any_of(command.groups().changes(), &wire::GroupChange::has_passing)) {
-    return done(now,
-                absl::AbortedError(fmt::format(
-                    "boosts and suspensions need level {}, and the region is at {}; finish the upgrade first",
-                    kPassingStates.since, region().level)));
+      (needs_passing_states(command.groups()) || needs_passing_states(command.stage().add()))) {
+    return done(now, absl::AbortedError(fmt::format("quotas, tokens, boosts and suspensions need level {}, "
+                                                    "and the region is at {}; finish the upgrade first",
+                                                    kPassingStates.since, region().level)));
   }
   if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add())) {
     if (now < parts_->housekeeper.time_due()) {
@@ -368,7 +372,7 @@ void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitte
       return;
     }
     command.set_least_serial(parts_->housekeeper.least_serial());
-    parts_->housekeeper.plans().date_boosts(now, command);
+    parts_->housekeeper.plans().date(now, command);
   }
   fit_to_level(region().level, command);
   // A change that came first would be numbered as one that was given up.

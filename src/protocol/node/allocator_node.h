@@ -55,6 +55,7 @@ class AllocatorNode {
 
   void receive(Instant now, NodeId from, const wire::Envelope& message);
   void note_region_time(Instant now, std::chrono::seconds since_epoch);
+  [[nodiscard]] std::int64_t region_unix_ms(Instant now) const;  // By its wall clock, until it has been told.
   void tick(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 

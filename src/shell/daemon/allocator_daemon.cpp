@@ -165,6 +165,7 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
   options.host_problems = std::bind_front(&AllocatorDaemon::problems, this);
   options.host_notes = [this](Instant) { return monitor_->notes(); };
   options.check_removal = std::bind_front(&Monitor::check_removal, monitor_.get());
+  options.count_quotas = std::bind_front(&Monitor::count_quotas, monitor_.get());
   http::Router router;
   monitor_->add_routes(router);
   TIDEGATE_ASSIGN(admin_,

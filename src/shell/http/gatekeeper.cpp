@@ -18,11 +18,31 @@ Budget::Share Budget::take(std::size_t amount) {
   return nullptr;
 }
 
-Gatekeeper::Gatekeeper(Router router, Authenticator authenticate, const ServerLimits& limits)
+Gatekeeper::Gatekeeper(Router router, Authenticator authenticate, const ServerLimits& limits,
+                       const Guests& guests)
     : router_(std::move(router)),
       authenticate_(std::move(authenticate)),
+      guest_prefix_(guests.prefix),
       body_memory_(limits.body_bytes_in_flight),
-      calls_per_second_(limits.calls_per_second) {}
+      calls_per_second_(limits.calls_per_second) {
+  for (const Route& route : router_.routes()) {
+    if (!guests.serve || route.access == Access::kPublic) continue;
+    guest_routes_[&route] = {route.method,    route.pattern,
+                             Access::kPublic, std::bind_front(guests.serve, std::cref(route)),
+                             /*max_body=*/0,  route.timeout};
+  }
+}
+
+std::optional<std::string> bearer_token(const Request& request) {
+  const std::string scheme = "Bearer ";
+  const std::string header = find(request.headers, "authorization").value_or("");
+  return absl::StartsWithIgnoreCase(header, scheme) ? std::optional(header.substr(scheme.size()))
+                                                    : std::nullopt;
+}
+
+bool Gatekeeper::is_guest(const Route& route, const Request& request) const {
+  return guest_routes_.contains(&route) && bearer_token(request).value_or("").starts_with(guest_prefix_);
+}
 
 Admission Gatekeeper::admit(Request& request, std::optional<std::uint64_t> body_bytes) {
   Admission admission;
@@ -30,6 +50,11 @@ Admission Gatekeeper::admit(Request& request, std::optional<std::uint64_t> body_
   if (route == nullptr) return admission;
 
   absl::Status verdict = authorize(*route, request);
+  if (absl::IsUnauthenticated(verdict) && is_guest(*route, request)) {
+    route = &guest_routes_.at(route);
+    verdict =
+        route->method == "GET" ? absl::OkStatus() : absl::PermissionDeniedError("this token may only read");
+  }
   // Only callers with a token use up the rate, so that strangers cannot shut operators out.
   if (verdict.ok() && route->access != Access::kPublic) verdict = count_call();
   if (verdict.ok() && body_bytes.value_or(0) > route->max_body) verdict = body_too_large(*route);
@@ -54,12 +79,9 @@ absl::StatusOr<Budget::Share> Gatekeeper::take_memory(std::size_t bytes) {
 
 absl::Status Gatekeeper::authorize(const Route& route, Request& request) const {
   if (route.access == Access::kPublic) return absl::OkStatus();
-  const std::string scheme = "Bearer ";
-  const std::string header = find(request.headers, "authorization").value_or("");
-  if (!absl::StartsWithIgnoreCase(header, scheme)) {
-    return absl::UnauthenticatedError("send the header Authorization: Bearer TOKEN");
-  }
-  auto caller = authenticate_ ? authenticate_(header.substr(scheme.size())) : std::nullopt;
+  const std::optional<std::string> secret = bearer_token(request);
+  if (!secret) return absl::UnauthenticatedError("send the header Authorization: Bearer TOKEN");
+  auto caller = authenticate_ ? authenticate_(*secret) : std::nullopt;
   if (!caller) return absl::UnauthenticatedError("the token is not known to this region");
   if (caller->access < route.access) {
     return absl::PermissionDeniedError(fmt::format("the token '{}' may only read", caller->name));

@@ -37,7 +37,8 @@ struct Admission {
 // Decides from a request's headers alone whether it is served, so that a refusal never costs reading a body.
 class Gatekeeper {
  public:
-  Gatekeeper(Router router, Authenticator authenticate, const ServerLimits& limits);
+  Gatekeeper(Router router, Authenticator authenticate, const ServerLimits& limits,
+             const Guests& guests = {});
 
   // `body_bytes` is unknown for a chunked body. Fills in the request's parameters and caller.
   [[nodiscard]] Admission admit(Request& request, std::optional<std::uint64_t> body_bytes);
@@ -50,9 +51,12 @@ class Gatekeeper {
 
  private:
   [[nodiscard]] absl::Status count_call();
+  [[nodiscard]] bool is_guest(const Route& route, const Request& request) const;
 
   Router router_;
   Authenticator authenticate_;
+  std::string guest_prefix_;
+  std::map<const Route*, Route> guest_routes_;  // What stands in for each route, if there are guests.
   Budget body_memory_;
   std::uint32_t calls_per_second_;
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
@@ -26,6 +27,8 @@ struct Request {
   Fields path_parameters;     // The values of the route's {placeholders}.
   std::string caller;         // The name of the token that was presented.
   std::stop_token abandoned;  // The caller has hung up, or the call has timed out.
+
+  std::uint64_t only_serial = 0;  // For a group's own token: that group's. See admin/customer_gate.h.
 };
 
 struct Response {

@@ -48,7 +48,8 @@ struct Lane {
 class BeastServer final : public Server {
  public:
   BeastServer(ServerOptions options, Router router, MakeChannel make_channel)
-      : shared_{options.limits, {std::move(router), std::move(options.authenticate), options.limits}},
+      : shared_{options.limits,
+                {std::move(router), std::move(options.authenticate), options.limits, options.guests}},
         make_channel_(std::move(make_channel)),
         lanes_(options.threads) {
     shared_.slow_threads = &slow_threads_;

@@ -22,6 +22,17 @@ struct Caller {
 // Says who holds a bearer token, if anybody. Called from several threads at once.
 using Authenticator = std::function<std::optional<Caller>(std::string_view token)>;
 
+// The holders of tokens that begin with `prefix`, and that the Authenticator does not know. They may only
+// GET. The server treats them as strangers, and `serve` must check the token before it lets the route's
+// handler run.
+struct Guests {
+  std::string prefix;
+  std::function<void(const Route& route, Request request, Reply reply)> serve;
+};
+
+// The secret in a request's Authorization header.
+[[nodiscard]] std::optional<std::string> bearer_token(const Request& request);
+
 struct ServerLimits {
   std::size_t connections = 1024;  // Past it, one that is idle or has shown no token gives way.
   std::uint32_t header_bytes = 16 * 1024;
@@ -45,6 +56,7 @@ struct ServerOptions {
   bool allow_plain_http = false;  // RegionFile::allow_plain_http says why it is off, and when to set it.
 
   Authenticator authenticate;  // Without one, only public routes can be called.
+  Guests guests;
   int threads = 1;
   ServerLimits limits;
 };

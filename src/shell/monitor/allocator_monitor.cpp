@@ -16,9 +16,11 @@
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
 #include "monitor/monitor_thread.h"
+#include "monitor/quota_api.h"
 #include "monitor/rates_api.h"
 #include "monitor/status_page.h"
 #include "monitor/subject.h"
+#include "monitor/summary.h"
 #include "monitor/words.h"
 #include "node/allocator_node.h"
 #include "telemetry/hub.h"
@@ -87,11 +89,12 @@ class AllocatorMonitor final : public Monitor {
   void add_routes(http::Router& router) override {
     add_route(router, "/metrics", &AllocatorMonitor::metrics, {});
     add_route(router, "/v1/overview", &AllocatorMonitor::overview, {});
-    add_route(router, "/v1/rates", &AllocatorMonitor::rates, {"sort", "at_cap", "limit", "after"},
+    add_route(router, "/v1/rates", &AllocatorMonitor::rates, {"sort", "at_cap", "limit", "after", "group"},
               http::Access::kRead, kRatesTimeout);
     add_route(router, "/v1/explain/{subject}", &AllocatorMonitor::explain, {"at", "window", "by"});
     add_route(router, "/v1/usage", &AllocatorMonitor::usage, {"month", "from", "until", "after"});
     add_route(router, "/v1/usage/{name}", &AllocatorMonitor::usage, {"month", "from", "until", "serial"});
+    add_route(router, "/v1/groups/{name}/quota", &AllocatorMonitor::quota, {});
     add_route(router, "/v1/foreign-usage", &AllocatorMonitor::list_foreign_usage, {});
     for (const char* pattern : {"/v1/foreign-usage/{region}/adopt", "/v1/foreign-usage/{region}/discard"})
       add_route(router, pattern, &AllocatorMonitor::decide_foreign_usage, {"server"}, http::Access::kWrite);
@@ -122,6 +125,17 @@ class AllocatorMonitor final : public Monitor {
     const absl::Status safe = telemetry::check_removal(holdings_, leaver, remaining, for_good);
     // Clients repeat a call that is unavailable, which helps only with a brief wait.
     return safe.ok() || !has_long_copying_ ? safe : absl::AbortedError(safe.message());
+  }
+
+  void count_quotas(std::function<void(std::string)> done) override {
+    thread_.post([this, done = std::move(done)](Instant now) {
+      if (!horizon(now).ok()) return done("");
+      feed_.quotas().count_all(now, *keeper_.core(), [done](wire::BackupCounts counts) {
+        wire::ConfigImage part;
+        if (!counts.serials().empty()) *part.mutable_counts() = std::move(counts);
+        done(part.SerializeAsString());
+      });
+    });
   }
 
  private:
@@ -197,10 +211,15 @@ class AllocatorMonitor final : public Monitor {
   absl::Status rates(Instant now, const http::Request& request, const http::Reply& reply) {
     TIDEGATE_ASSIGN(const RatesRequest read, read_rates_request(request));
     TIDEGATE_TRY(horizon(now).status());
-    keeper_.core()->rates(
-        now, read.second, read.query, [read, reply](absl::StatusOr<telemetry::RatePage> page) {
-          reply(page.ok() ? rates_response(read, *std::move(page)) : http::error_response(page.status()));
-        });
+    const auto list = [this, read, reply](Instant at, std::optional<telemetry::Serial> only) {
+      telemetry::RateQuery query = read.query;
+      query.only = only;
+      keeper_.core()->rates(at, read.second, query, [read, reply](absl::StatusOr<telemetry::RatePage> page) {
+        reply(page.ok() ? rates_response(read, *std::move(page)) : http::error_response(page.status()));
+      });
+    };
+    const std::optional<std::string> name = http::find(request.query, "group");
+    name ? with_group(*name, Lag::kAllowed, reply, list) : list(now, std::nullopt);
     return absl::OkStatus();
   }
 
@@ -208,7 +227,7 @@ class AllocatorMonitor final : public Monitor {
     TIDEGATE_ASSIGN(const Second until, horizon(now));
     TIDEGATE_ASSIGN(const telemetry::Span span, explain_span(request.query, until));
     TIDEGATE_ASSIGN(const bool by_name, explain_by_name(request.query));
-    const Subject subject(request.path_parameters.at("subject"), by_name);
+    const Subject subject(request.path_parameters.at("subject"), by_name, request.only_serial != 0);
     const std::optional<Second> moment = explain_moment(request.query, until);
     // The look brings a change of a moment ago into the log of earlier settings.
     look([=, this](Instant) { explain_subject(subject, moment, span, reply); });
@@ -227,7 +246,7 @@ class AllocatorMonitor final : public Monitor {
           keeper_.core()->holder(later, question,
                                  [=, this](const absl::StatusOr<wire::Answer::Holder>& holder) {
                                    if (!holder.ok()) return reply(http::error_response(holder.status()));
-                                   explain_holder(subject, *holder, moment, span, reply);
+                                   explain_holder(subject, subject.within_view(*holder), moment, span, reply);
                                  });
         });
   }
@@ -245,7 +264,7 @@ class AllocatorMonitor final : public Monitor {
           stays.insert(stays.begin(), {std::move(group), {.span = span}});
           return stays;
         },
-        [this, moment, span, reply, watched = holder.watched()](
+        [this, moment, span, reply, watched = holder.watched(), is_private = subject.is_private()](
             Instant later, absl::StatusOr<std::vector<ExplainedStay>> stays) {
           const absl::Status status = stays.ok() ? check_room_to_explain(later) : stays.status();
           if (!status.ok()) return reply(http::error_response(status));
@@ -253,12 +272,13 @@ class AllocatorMonitor final : public Monitor {
           // A period that would reach into the future ends now, and only its own middle names it for good.
           if (moment) group.at = std::min(*moment, span.until - (span.length() + 1) / 2);
           if (moment && !watched) group.unsure = thread_.host().self;
-          explain_stays(later, *std::move(stays), reply);
+          explain_stays(later, *std::move(stays), is_private, reply);
         });
   }
 
   // Asks about all stays at once, and replies when the last is in. The first is the answer's own group.
-  void explain_stays(Instant now, std::vector<ExplainedStay> stays, const http::Reply& reply) {
+  void explain_stays(Instant now, std::vector<ExplainedStay> stays, bool is_private,
+                     const http::Reply& reply) {
     struct Progress {
       std::size_t awaited = 0;
       std::vector<ExplainedStay> stays;
@@ -270,9 +290,11 @@ class AllocatorMonitor final : public Monitor {
       return explanation_json(all.front().group, all.front().explanation, all.subspan(1));
     };
     for (ExplainedStay& stay : progress->stays) {
-      const auto take = [progress, &stay, reply, render](absl::StatusOr<telemetry::Explanation> explanation) {
+      const auto take = [progress, &stay, is_private, reply,
+                         render](absl::StatusOr<telemetry::Explanation> explanation) {
         progress->status.Update(explanation.status());
         if (explanation.ok()) stay.explanation = *std::move(explanation);
+        if (is_private) forget_others(stay.explanation);
         if (--progress->awaited > 0) return;
         progress->status.ok() ? reply({.render = render}) : reply(http::error_response(progress->status));
       };
@@ -297,6 +319,40 @@ class AllocatorMonitor final : public Monitor {
                                 reply, std::bind_front(subject.name ? group_usage_json : usage_list_json,
                                                        feed_.groups().in_shadow())));
     });
+    return absl::OkStatus();
+  }
+
+  enum class Lag : std::uint8_t { kRefused, kAllowed };
+
+  // Goes on with the serial of the group that has the name, after a look. That shows every acknowledged
+  // change, unless a lag is allowed and this replica knows the name.
+  void with_group(const std::string& name, Lag lag, const http::Reply& reply,
+                  std::function<void(Instant, telemetry::Serial)> then) {
+    const auto go_on = [=, this](const absl::StatusOr<telemetry::Serial>& serial) {
+      if (!serial.ok()) return reply(http::error_response(serial.status()));
+      look([=, this](Instant now) {
+        const absl::Status status = horizon(now).status();
+        status.ok() ? then(now, *serial) : reply(http::error_response(status));
+      });
+    };
+    thread_.host().post([=, this](Instant now, AllocatorNode& node) {
+      const auto find = [=, this, &node](Instant, const absl::Status& status) {
+        const GroupPtr group = node.config().find(name);
+        absl::StatusOr<telemetry::Serial> serial =
+            status.ok() ? absl::NotFoundError("no group is named " + excerpt(name)) : status;
+        if (status.ok() && group) serial = group->limits.serial;
+        thread_.post([go_on, serial](Instant) { go_on(serial); });
+      };
+      lag == Lag::kAllowed&& node.config().find(name) ? find(now, absl::OkStatus()) : node.read(now, find);
+    });
+  }
+
+  absl::Status quota(Instant /*now*/, const http::Request& request, const http::Reply& reply) {
+    with_group(request.path_parameters.at("name"), Lag::kRefused, reply,
+               [this, reply](Instant now, telemetry::Serial serial) {
+                 feed_.quotas().report(now, serial, *keeper_.core(),
+                                       reply_with<QuotaReport>(reply, quota_json));
+               });
     return absl::OkStatus();
   }
 

@@ -299,6 +299,7 @@ Json group_json(const ExplainedGroup& group, const telemetry::Explanation& expla
                {"missing", Json::array()}};
   if (group.present) {
     json["plan"] = to_json(edit_of(group.present->plan));
+    for (const Minimum& minimum : group.present->minimums) json["minimums"].push_back(to_json(minimum));
     add_in_force(group.present->plan, group.present->passing, json);
   }
   for (const telemetry::Blank& blank : explanation.blanks) {

@@ -99,6 +99,11 @@ class Monitor {
     return absl::OkStatus();
   }
 
+  // On an allocator: see CountQuotas in admin/service.h.
+  virtual void count_quotas(std::function<void(std::string)> done) {
+    done("");
+  }  // NOLINT(performance-unnecessary-value-param)
+
   // On a server, from any thread: false while its usage cannot be written, or the disk is stuck.
   [[nodiscard]] virtual bool can_store(Instant /*now*/) const { return true; }
 

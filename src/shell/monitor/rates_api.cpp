@@ -107,6 +107,8 @@ absl::StatusOr<RatesRequest> read_rates_request(const http::Request& request) {
   }
   if (read.second && (read.query.order != begun.order || read.query.only_full != begun.only_full))
     return absl::InvalidArgumentError("after: this cursor is of a listing with another sort or at_cap");
+  if (read.second && request.query.contains("group"))
+    return absl::InvalidArgumentError("after: one group's rates have only one page");
   TIDEGATE_ASSIGN(read.query.limit, http::page_size(request));
   return read;
 }

@@ -79,8 +79,17 @@ std::vector<FormerSettings> former_settings(const wire::Answer::Holder& holder, 
 
 }  // namespace
 
-Subject::Subject(std::string text, bool by_name)
-    : text_(std::move(text)), prefix_(by_name ? no_such_group(text_) : parse_place(text_)) {}
+Subject::Subject(std::string text, bool by_name, bool is_private)
+    : text_(std::move(text)),
+      prefix_(by_name ? no_such_group(text_) : parse_place(text_)),
+      is_private_(is_private) {}
+
+wire::Answer::Holder Subject::within_view(wire::Answer::Holder holder) const {
+  if (!is_private_) return holder;
+  holder.clear_serial();
+  holder.clear_others();
+  return holder;
+}
 
 wire::Question::Holder Subject::question(const ConfigMachine& config, telemetry::Second second,
                                          telemetry::Span span) const {

@@ -13,7 +13,12 @@ namespace tidegate::monitor {
 class Subject {
  public:
   // A group may be named like an address, and is then found only `by_name`, if another has that address.
-  Subject(std::string text, bool by_name);
+  Subject(std::string text, bool by_name, bool is_private = false);
+
+  // A private one is asked about with its group's own token. It knows of no other group that has had the
+  // name.
+  [[nodiscard]] bool is_private() const { return is_private_; }
+  [[nodiscard]] wire::Answer::Holder within_view(wire::Answer::Holder holder) const;
 
   // For the replicas' logs of membership.
   [[nodiscard]] wire::Question::Holder question(const ConfigMachine& config, telemetry::Second second,
@@ -42,6 +47,7 @@ class Subject {
 
   std::string text_;
   absl::StatusOr<Prefix> prefix_;
+  bool is_private_;
 };
 
 }  // namespace tidegate::monitor

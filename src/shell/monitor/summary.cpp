@@ -92,6 +92,11 @@ std::string safe_share_reason(const telemetry::ExplainedDirection& direction) {
 
 std::string reason(Cause cause, const telemetry::ExplainedDirection& direction,
                    const CeilingNames& ceilings) {
+  constexpr std::array kOfServers = {Cause::kStrandedShare, Cause::kNoLease, Cause::kNotSent,
+                                     Cause::kFullSocket};
+  if (direction.carriers.empty() && cause == Cause::kTooBig) return "packets were too big for the path's MTU";
+  if (direction.carriers.empty() && std::ranges::count(kOfServers, cause) > 0)
+    return "part of the provider's network was impaired";
   switch (cause) {
     case Cause::kOverCap:
       return "the group was offered more than its cap";
@@ -217,6 +222,14 @@ std::string summarise(const telemetry::ExplainedDirection& direction, bool shado
   }
   if (parts.empty()) return shadow ? "Enforcing the cap would have dropped nothing." : std::string(kNoDrops);
   return fmt::to_string(fmt::join(parts, " "));
+}
+
+void forget_others(telemetry::Explanation& explanation) {
+  for (telemetry::ExplainedDirection& direction : explanation.directions) {
+    direction.carriers.clear();
+    direction.stranded_on.clear();
+    direction.other_groups.clear();
+  }
 }
 
 std::string said_of_group(const std::string& group, const std::string& summary) {

@@ -27,6 +27,9 @@ using CeilingNames = std::map<telemetry::Serial, std::string>;
 [[nodiscard]] std::string summarise(const telemetry::ExplainedDirection& direction, bool shadow,
                                     const CeilingNames& ceilings);
 
+// For a group's own token: leaves out the servers and the other groups, so that no summary can name them.
+void forget_others(telemetry::Explanation& explanation);
+
 // Rewords a summary so that it names its group, for use beside other groups' summaries.
 [[nodiscard]] std::string said_of_group(const std::string& group, const std::string& summary);
 

@@ -15,6 +15,8 @@ constexpr Second kShortestStatement = 10;
 
 constexpr std::size_t kMaxUnsavedBytes = std::size_t{2} << 20;
 constexpr std::size_t kMaxAnswerBytes = std::size_t{128} << 10;
+constexpr std::size_t kMaxQuotaAnswerBytes = std::size_t{2}
+                                             << 20;  // Only the open statement has the last seconds.
 
 void add_forwarded(std::span<const Line> lines, Tallies& tallies) {
   auto next = tallies.begin();  // Sorted lines mostly need no search.
@@ -25,10 +27,21 @@ void add_forwarded(std::span<const Line> lines, Tallies& tallies) {
   }
 }
 
-void keep_only(KeyRange keys, wire::Tallies& tallies) {
-  Tallies wanted;
-  add_to(wanted, tallies, keys);
-  tallies = to_wire(wanted);
+// Those in the question's range that are also in its list, if it has one.
+void keep_only(const wire::Question::Statements& question, wire::Tallies& tallies) {
+  wire::Tallies kept;
+  Key key = 0;
+  Key last_kept = 0;
+  Key listed = 0;
+  int steps = 0;
+  for (int row = 0; row < std::min(tallies.key_steps_size(), tallies.bytes_size()); ++row) {
+    key += tallies.key_steps(row);
+    while (listed < key && steps < question.key_steps_size()) listed += question.key_steps(steps++);
+    if (key < question.first_key() || key > question.last_key() || (steps > 0 && listed != key)) continue;
+    kept.add_key_steps(key - std::exchange(last_kept, key));
+    kept.add_bytes(tallies.bytes(row));
+  }
+  tallies = std::move(kept);
 }
 
 // Lists where each run of consecutive numbers begins and ends.
@@ -175,18 +188,19 @@ wire::Answer StatementWriter::answer(const wire::Question::Statements& question)
   wire::Answer::Statements& list = *answer.mutable_statements();
   list.set_after(question.after());
 
+  const std::size_t most_bytes = question.for_quotas() ? kMaxQuotaAnswerBytes : kMaxAnswerBytes;
   std::size_t bytes = 0;
   bool more = true;
   const auto take = [&](wire::Statement statement) {
-    more = more && bytes < kMaxAnswerBytes && (!question.preview() || statement.from() < question.until());
+    more = more && bytes < most_bytes && (!question.preview() || statement.from() < question.until());
     if (!more) return false;
     // To this region, the disk begins where the records of another end.
     if (statement.from() == log_.hidden_until()) statement.set_first(true);
     // It is from an old disk, and no book would take it. A large one would hold up those that follow.
     if (statement.from() < question.after() && !statement.idle()) return true;
     if (question.preview()) {
-      keep_only(keys, *statement.mutable_tallies());
-      if (statement.has_remainder()) keep_only(keys, *statement.mutable_remainder()->mutable_tallies());
+      keep_only(question, *statement.mutable_tallies());
+      if (statement.has_remainder()) keep_only(question, *statement.mutable_remainder()->mutable_tallies());
     }
     bytes += statement.ByteSizeLong();
     *list.add_statements() = std::move(statement);

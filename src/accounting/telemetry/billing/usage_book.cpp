@@ -45,6 +45,7 @@ UsageBook::UsageBook(Database& database)
   for (Rows rows = database_.query("SELECT * FROM sightings WHERE second > 0"); rows.next();)
     sightings_.emplace(rows.integer(0), rows.integer(1));
   open_lost_history();
+  open_span_sums();
   open_names();
   open_accounts();
   compared_at_ = booked_until();
@@ -261,6 +262,7 @@ void UsageBook::adopt(Second start, const wire::Answer::Interval& theirs) {
   }
   coverage.succeed(ours);
   auto transaction = database_.begin();
+  if (has_span_sums_) add_to_span_sums(start, this->tallies(start), /*takes_back=*/true);
   erase({start, start + 1});
   add_tallies(start, tallies);
   store(start, coverage);
@@ -294,6 +296,7 @@ bool UsageBook::lowers_a_sum(Second start, const Tallies& tallies) {
 void UsageBook::discard_damage() {
   auto transaction = database_.begin();
   for (const Second start : damaged_) erase({start, start + 1});
+  if (!damaged_.empty()) database_.run("DELETE FROM span_sums");
   for (const Serial serial : damaged_names_) discard_name(serial);
   transaction.commit();
   damaged_.clear();
@@ -397,6 +400,7 @@ void UsageBook::prune(Second now) {
   auto transaction = database_.begin();
   erase({0, now - kBookRetention});
   spares_.drop({0, now - kBookRetention});
+  database_.run("DELETE FROM span_sums WHERE until < ?", now);
   listed_.clear();
   database_.run("DELETE FROM name_checks WHERE serial IN (SELECT serial FROM deletions WHERE second < ?)",
                 now - kBookRetention);
@@ -417,6 +421,7 @@ void UsageBook::add_tallies(Second start, const Tallies& more) {
                   start, page, Blob{stored});
     database_.run("INSERT OR REPLACE INTO sum_checks VALUES (?, ?, ?)", start, page, checksum_of(stored));
   }
+  add_to_span_sums(start, more);
   list_unnamed(more);
 }
 

@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_set.h"
@@ -125,6 +126,13 @@ class UsageBook {
   [[nodiscard]] std::int64_t digest(Second start);
   [[nodiscard]] std::optional<Second> oldest_interval();
 
+  // The bytes of one key's page in all intervals of a span. The first call adds those up, and the book then
+  // keeps the sums up to date. It takes the rows that it reads from `effort`, and begins no sums once that is
+  // spent.
+  [[nodiscard]] std::optional<Tallies> summed(Span span, Key key, std::int64_t& effort);
+  // The first keys of the pages that have changed since the last call, if it keeps any such sums.
+  [[nodiscard]] std::set<Key> take_changed_pages() { return std::exchange(changed_pages_, {}); }
+
   // Names outlive their groups for as long as their usage does. Naming a group again says that it is back.
   void name(std::span<const NamedGroup> groups);
   void keep_only(const absl::flat_hash_set<Serial>& existing, Second now);
@@ -149,6 +157,9 @@ class UsageBook {
  private:
   void open_accounts();
   void open_lost_history();
+  void open_span_sums();
+  void store_span_sums(Span span, Key first_key, const Tallies& sums);
+  void add_to_span_sums(Second start, const Tallies& more, bool takes_back = false);
   void excuse(std::uint16_t server, Span span);
   [[nodiscard]] Second first_booked(std::uint16_t server);
   bool book(std::uint16_t server, const wire::Statement& statement,
@@ -189,6 +200,8 @@ class UsageBook {
   std::uint64_t stand_ins_made_ = 0;
   LostHistory lost_;
   Second sealed_until_ = 0;
+  std::set<Key> changed_pages_;
+  bool has_span_sums_ = false;
   bool has_unsealed_ = false;
   bool names_refused_ = false;
   bool whole_ = false;

@@ -10,11 +10,6 @@ namespace {
 
 constexpr std::size_t kMostGapsListed = 8;
 
-struct Interval {
-  Coverage coverage;
-  Tallies unbooked;
-};
-
 // Such a statement may have bytes of a lost history's groups, which show only once all its keys are booked.
 bool may_hold_orphans(const wire::Statement& statement, const LostHistory& lost) {
   const Second start = interval_of(statement.from());
@@ -22,10 +17,10 @@ bool may_hold_orphans(const wire::Statement& statement, const LostHistory& lost)
          (seconds_of({statement.from(), statement.until()}, start) & ~lost.seconds_in(start)).none();
 }
 
-// Does to copies what the book will do when it gets the same statements.
-std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews, ServerAccounts& accounts,
-                                        LostHistory& lost) {
-  std::map<Second, Interval> intervals;
+// Does to copies what the book will do when it gets the same statements. Without `lost`, it leaves out what
+// only gaps depend on.
+Previews add_previews(UsageBook& book, const Answers& previews, ServerAccounts& accounts, LostHistory* lost) {
+  Previews intervals;
   const auto coverage_of = [&](Second start) -> Coverage& {
     const auto [it, fresh] = intervals.try_emplace(start);
     if (fresh) it->second.coverage = book.coverage(start);
@@ -42,12 +37,13 @@ std::map<Second, Interval> add_previews(UsageBook& book, const Answers& previews
       if (statement.has_remainder() &&
           coverage_of(earlier).admit_remainder(server.index, statement.remainder()))
         add_to(intervals[earlier].unbooked, statement.remainder().tallies());
+      if (lost == nullptr) continue;
       coverage_of(start).note_roster(statement);
-      lost.note_statement(statement, accounts[server.index]);
+      lost->note_statement(statement, accounts[server.index]);
       note_sightings(server.index, statement, coverage_of(start), sightings);
     }
   }
-  settle_sightings(sightings, accounts, book.undecided(), coverage_of);
+  if (lost != nullptr) settle_sightings(sightings, accounts, book.undecided(), coverage_of);
   return intervals;
 }
 
@@ -161,7 +157,7 @@ class Orphans {
 };
 
 // The book lists a group that this replica never saw only once it has booked some of its bytes.
-std::map<Serial, std::string> names_in(const UsageQuery& query, const std::map<Second, Interval>& previewed) {
+std::map<Serial, std::string> names_in(const UsageQuery& query, const Previews& previewed) {
   std::map<Serial, std::string> names;
   for (const NamedGroup& group : query.groups) names[group.serial] = group.name;
   for (const auto& [start, interval] : previewed) {
@@ -215,7 +211,7 @@ Span reported_span(UsageBook& book, const UsageQuery& query, const ServerAccount
 UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews) {
   ServerAccounts accounts = book.accounts();
   LostHistory lost = book.lost_history();
-  const std::map<Second, Interval> previewed = add_previews(book, previews, accounts, lost);
+  const Previews previewed = add_previews(book, previews, accounts, &lost);
   lost.add(query.earlier_region);
   const KeyRange keys = query.keys();
 
@@ -254,6 +250,11 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
     for (DirectionUsage& direction : usage.directions) summarise(direction, first, ended);
   }
   return report;
+}
+
+Previews preview_bytes(UsageBook& book, const Answers& previews) {
+  ServerAccounts accounts = book.accounts();
+  return add_previews(book, previews, accounts, nullptr);
 }
 
 std::uint64_t percentile_95(std::vector<std::uint64_t> values) {

@@ -70,6 +70,16 @@ struct UsageQuery {
 // Throws StorageError.
 [[nodiscard]] UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews);
 
+// An interval with statements that the book has yet to get.
+struct PreviewedInterval {
+  Coverage coverage;
+  Tallies unbooked;
+};
+using Previews = std::map<Second, PreviewedInterval>;
+
+// Only the bytes that those would add to the book as it is now. Throws StorageError.
+[[nodiscard]] Previews preview_bytes(UsageBook& book, const Answers& previews);
+
 // By nearest rank: the highest value that is left once the top 5% are thrown away.
 [[nodiscard]] std::uint64_t percentile_95(std::vector<std::uint64_t> values);
 

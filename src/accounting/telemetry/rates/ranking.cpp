@@ -45,7 +45,11 @@ struct Ranked {
 RatePage page_of(const Rates& rates, const RateQuery& query) {
   RatePage page{.second = rates.second, .digest = rates.digest, .missing = rates.missing};
   std::vector<Ranked> ranked;
-  for (std::span<const CapRate> rest = rates.caps; !rest.empty();) {
+  std::span<const CapRate> rest = rates.caps;
+  if (query.only)
+    rest = std::ranges::equal_range(rest, *query.only, {},
+                                    [](const CapRate& cap) { return serial_of(cap.key); });
+  while (!rest.empty()) {
     const auto caps = rest.first(rest.size() > 1 && serial_of(rest[0].key) == serial_of(rest[1].key) ? 2 : 1);
     rest = rest.subspan(caps.size());
     const auto higher = [&](RateOrder order) {

@@ -19,6 +19,7 @@ struct RateQuery {
   bool only_full = false;
   std::size_t offset = 0;
   std::size_t limit = 0;
+  std::optional<Serial> only;  // Then the page, and its counts, are of that group alone.
 };
 
 struct GroupRate {

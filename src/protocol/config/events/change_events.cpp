@@ -1,8 +1,12 @@
 #include "config/events/change_events.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/units.h"
+#include "config/quota.h"
 #include "config/state/members.h"
 #include "config/state/minimums.h"
 
@@ -48,11 +52,44 @@ Effects::Note describe(const Revision& revision) {
       .group = revision.either().name, .summary = summarize(revision), .event = event.SerializeAsString()};
 }
 
+// One for each mark that the group's quota has reached, or one if it has ceased to bind.
+std::vector<Effects::Note> quota_notes(const Group& before, const Group& after) {
+  const QuotaUse was = quota_use(before.plan, *before.passing.month);
+  const QuotaUse is = quota_use(after.plan, *after.passing.month);
+  std::vector<Effects::Note> notes;
+  const auto add = [&](std::uint32_t percent, std::string summary) {
+    wire::Event event;
+    event.set_serial(after.limits.serial);
+    wire::QuotaEvent& quota = *event.mutable_quota();
+    quota.set_percent(percent);
+    quota.set_used(is.used);
+    quota.set_allowance(is.allowance);
+    quota.set_pool(after.plan.quota_pool);
+    notes.push_back({.group = after.name, .summary = std::move(summary), .event = event.SerializeAsString()});
+  };
+  for (const std::uint32_t mark : kQuotaMarks) {
+    if (was.mark() < mark && mark <= is.mark())
+      add(mark, fmt::format("has used {}% of its quota of {}", mark, bytes_to_string(is.allowance)));
+  }
+  if (was.is_over() && !is.is_over()) add(0, "is no longer over its quota");
+  return notes;
+}
+
+bool is_only_counted(const Group& before, Group after) {
+  if (before.passing.month->extra() != after.passing.month->extra()) return false;
+  after.passing.month = before.passing.month;
+  return after.is_like(before);
+}
+
 }  // namespace
 
-Effects::Note note_of(const Revision& revision, wire::Rules rules) {
+void add_notes(const Revision& revision, wire::Rules rules, std::vector<Effects::Note>& notes) {
+  const auto marks = revision.before && revision.after ? quota_notes(*revision.before, *revision.after)
+                                                       : std::vector<Effects::Note>();
   const std::optional<Revision> listed = rules >= wire::FIFTH_RULES ? as_listed(revision) : std::nullopt;
-  return describe(listed ? *listed : revision);
+  if (marks.empty() || !is_only_counted(*revision.before, *revision.after))
+    notes.push_back(describe(listed ? *listed : revision));
+  notes.insert(notes.end(), marks.begin(), marks.end());
 }
 
 std::string import_event(std::size_t created, std::size_t changed, std::size_t deleted, bool itemized) {

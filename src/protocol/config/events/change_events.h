@@ -12,7 +12,7 @@ namespace tidegate {
 inline constexpr std::size_t kMostListedInEvent = 256;
 
 // Describes the change of one group, as a line for people and as an event for programs.
-[[nodiscard]] Effects::Note note_of(const Revision& revision, wire::Rules rules);
+void add_notes(const Revision& revision, wire::Rules rules, std::vector<Effects::Note>& notes);
 
 // An import's serialized event, for Effects::Note::event. It is `itemized` if each group has an event too.
 [[nodiscard]] std::string import_event(std::size_t created, std::size_t changed, std::size_t deleted,

@@ -17,6 +17,15 @@ void write_position(EventPosition position, wire::EventLogImage::Entry& entry) {
   entry.set_step(position.step);
 }
 
+auto test_for(const EventFilter& filter) {
+  return [&filter, hash = std::hash<std::string>{}(filter.group)](const EventLog::Entry& entry) {
+    if (filter.group.empty()) return true;
+    if (entry.group_hash != hash) return false;
+    const wire::Event event = entry.event();
+    return event.group() == filter.group && (filter.serial == 0 || event.serial() == filter.serial);
+  };
+}
+
 }  // namespace
 
 ConditionId id_of(const wire::Condition& condition) {
@@ -49,6 +58,7 @@ wire::Event EventLog::Entry::event() const {
 }
 
 void EventLog::append(Entry entry) {
+  entry.group_hash = std::hash<std::string>{}(entry.event().group());
   bytes_ += entry.bytes.size();
   for (; first_ < end_ && (end_ - first_ == kMostEvents || bytes_ > kMostBytes); ++first_) {
     forgotten_ = at(first_).position;
@@ -93,10 +103,24 @@ std::size_t EventLog::count_after(EventPosition position) const {
   return static_cast<std::size_t>(indexes.end() - next);
 }
 
-std::vector<const EventLog::Entry*> EventLog::after(EventPosition position, std::size_t limit) const {
+std::vector<const EventLog::Entry*> EventLog::after(EventPosition position, std::size_t limit,
+                                                    const EventFilter& filter) const {
+  const auto passes = test_for(filter);
   std::vector<const Entry*> found;
-  for (std::size_t index = end_ - count_after(position); index < end_ && found.size() < limit; ++index)
-    found.push_back(&at(index));
+  for (std::size_t index = end_ - count_after(position); index < end_ && found.size() < limit; ++index) {
+    if (passes(at(index))) found.push_back(&at(index));
+  }
+  return found;
+}
+
+std::vector<const EventLog::Entry*> EventLog::before(EventPosition position, std::size_t limit,
+                                                     const EventFilter& filter) const {
+  const auto passes = test_for(filter);
+  std::vector<const Entry*> found;
+  for (std::size_t end = end_ - count_after(position); end > first_ && found.size() < limit; --end) {
+    if (at(end - 1).position < position && passes(at(end - 1))) found.push_back(&at(end - 1));
+  }
+  std::ranges::reverse(found);
   return found;
 }
 

@@ -55,6 +55,11 @@ inline constexpr std::uint64_t kConditionKinds = 16;
 // Whether `node` is one of the region's servers or replicas.
 [[nodiscard]] bool is_listed(NodeId node, const Region& region);
 
+struct EventFilter {
+  std::string group;         // Empty for all events.
+  std::uint64_t serial = 0;  // Zero for every group that has had that name.
+};
+
 // The region's newest events, as part of the replicated state. It also knows which conditions have begun and
 // not ended, so those alternate whichever leader reports them, and however often.
 class EventLog {
@@ -64,7 +69,8 @@ class EventLog {
 
   struct Entry {
     EventPosition position;
-    std::string bytes;  // A serialized wire::Event.
+    std::string bytes;           // A serialized wire::Event.
+    std::size_t group_hash = 0;  // Of the name of the group that it is about.
 
     [[nodiscard]] wire::Event event() const;
   };
@@ -90,8 +96,12 @@ class EventLog {
   [[nodiscard]] EventPosition before_last(std::size_t count) const;
   [[nodiscard]] std::size_t count_after(EventPosition position) const;
 
-  // The pointers last as long as this copy of the log is unchanged.
-  [[nodiscard]] std::vector<const Entry*> after(EventPosition position, std::size_t limit) const;
+  // The pointers last as long as this copy of the log is unchanged. Both lists are oldest first, and with a
+  // filter they can take milliseconds.
+  [[nodiscard]] std::vector<const Entry*> after(EventPosition position, std::size_t limit,
+                                                const EventFilter& filter = {}) const;
+  [[nodiscard]] std::vector<const Entry*> before(EventPosition position, std::size_t limit,
+                                                 const EventFilter& filter = {}) const;
 
   // A copy for another thread. It takes microseconds.
   [[nodiscard]] EventLog share() const;

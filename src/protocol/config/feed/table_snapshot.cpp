@@ -18,8 +18,8 @@ constexpr std::size_t kBytesPerCeiling = 96;
 constexpr std::size_t kBytesPerMinimum = 32;
 constexpr int kCutsAtOnce = 4;
 
-std::span<const Minimum> minimums_to_send(const Group& group, const Region& region) {
-  return region.level >= kSecondLevel ? group.minimums : std::span<const Minimum>();
+std::vector<Minimum> minimums_to_send(const GroupPtr& group, const Region& region) {
+  return minimums_in(region.level >= kSecondLevel ? group : nullptr);
 }
 
 // A group's offsets run through its packed members, and then through its ceilings.
@@ -63,7 +63,7 @@ TableSnapshot::Cut TableSnapshot::cut_after(Cut cut) const {
     if (!group) continue;
     const std::size_t left = size_of(*group) - cut.offset;
     if (left > kChunkBytes) return {cut.position, boundary_from(*group, cut.offset, kChunkBytes - bytes)};
-    bytes += kBytesPerGroup + left + kBytesPerMinimum * minimums_to_send(*group, view_.region).size();
+    bytes += kBytesPerGroup + left + kBytesPerMinimum * minimums_to_send(group, view_.region).size();
   }
   return cut;
 }
@@ -83,7 +83,7 @@ std::string TableSnapshot::delta_of(std::size_t index) const {
   for (std::size_t position = from.position; position < to.position + (to.offset > 0 ? 1 : 0); ++position) {
     const GroupPtr& group = group_at(position);
     if (!group) continue;
-    append_part(*group, minimums_to_send(*group, view_.region), position == from.position ? from.offset : 0,
+    append_part(*group, minimums_to_send(group, view_.region), position == from.position ? from.offset : 0,
                 position == to.position ? to.offset : size_of(*group),
                 is_live(position) ? *delta.mutable_live() : *delta.mutable_staged());
   }

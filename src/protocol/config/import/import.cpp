@@ -67,14 +67,13 @@ std::size_t new_slots(const GroupPtr& before, const Group& after) {
 
 std::optional<Refusal> preview_row(const ImportRow& row, const GroupPtr& before, Rate min_cap,
                                    const Claim& claim, Sizes& sizes, ImportPreview& preview) {
-  auto after = std::make_shared<Group>(before ? Group{.name = row.name,
-                                                      .limits = before->limits,
-                                                      .plan = before->plan,
-                                                      .passing = before->passing}
-                                              : Group{.name = row.name});
+  auto after =
+      std::make_shared<Group>(before ? Group{.name = row.name, .limits = before->limits, .plan = before->plan}
+                                     : Group{.name = row.name});
   if (row.serial != 0) after->limits.serial = row.serial;
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(row.spec, min_cap, *after, cover)) return refusal;
+  after->succeed(before.get(), row.spec.has_passing());
   if (auto refusal = claim(row.name, cover)) return refusal;
   sizes.outcome.add(*after);
   sizes.old_and_new_slots += new_slots(before, *after);

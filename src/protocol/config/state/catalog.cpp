@@ -144,8 +144,8 @@ void Catalog::put(GroupId id, GroupPtr group) {
   member_count_ += members_in(group) - members_in(before);
   const std::uint64_t digest = digest_of(group);
   digest_ += digest - (before ? outline(id).digest : 0);
-  if (before) boost_ends_.erase({before->passing.boost.until_unix_ms, id});
-  if (group && group->passing.boost) boost_ends_.emplace(group->passing.boost.until_unix_ms, id);
+  if (before) ends_.erase({before->next_end(), id});
+  if (group && group->next_end() != 0) ends_.emplace(group->next_end(), id);
   with_mapped_members_.erase(id);
   if (group && group->mapped_count > 0) with_mapped_members_.insert(id);
   minimum_count_ += minimums_in(group).size() - minimums_in(before).size();
@@ -154,7 +154,7 @@ void Catalog::put(GroupId id, GroupPtr group) {
     is == nullptr ? set_outline(was->id, std::nullopt) : set_outline(is->id, Outline{group->limits_of(*is)});
   });
   set_outline(id, group ? std::optional(Outline{group->limits, group->version, digest}) : std::nullopt);
-  passing_[id] = group && group->passing != PassingStates{};
+  passing_[id] = group && (group->passing != PassingStates{} || group->plan.has_quota());
   slots_.set(id, std::move(group));
 }
 

@@ -75,11 +75,12 @@ class Catalog {
   [[nodiscard]] std::size_t member_count() const { return member_count_; }
   [[nodiscard]] const absl::btree_set<GroupId>& with_mapped_members() const { return with_mapped_members_; }
 
+  // Whether the caps in force may not be the lowest that the group's plan can bring.
   [[nodiscard]] bool has_passing_states(GroupId id) const { return id < passing_.size() && passing_[id]; }
 
-  // Each boost's end and group, soonest first.
-  using BoostEnds = absl::btree_set<std::pair<std::int64_t, GroupId>>;
-  [[nodiscard]] const BoostEnds& boost_ends() const { return boost_ends_; }
+  // Each group's next_end(), soonest first.
+  using Ends = absl::btree_set<std::pair<std::int64_t, GroupId>>;
+  [[nodiscard]] const Ends& ends() const { return ends_; }
 
   [[nodiscard]] RegionSize size_after(std::span<const Revision> revisions) const;
 
@@ -107,8 +108,8 @@ class Catalog {
   GroupSlots slots_;
   PagedArray<Outline> outlines_;     // By GroupId.
   boost::dynamic_bitset<> free_;     // Likewise. All slots past its end are free.
-  boost::dynamic_bitset<> passing_;  // Likewise: the groups that have passing states.
-  BoostEnds boost_ends_;
+  boost::dynamic_bitset<> passing_;  // Likewise: the groups that have passing states or quotas.
+  Ends ends_;
   absl::btree_map<std::string, GroupId, std::less<>> names_;
   absl::btree_set<GroupId> with_mapped_members_;
   MemberIndex index_;

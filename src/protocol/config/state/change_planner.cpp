@@ -112,7 +112,7 @@ void note_import(std::string_view kind, const Catalog& live, const Catalog& next
   for (const GroupId id : slots) members += members_in(live.find(id)) + members_in(next.find(id));
   const bool itemized = slots.size() <= kMostGroupsNoted && members <= kMostMembersCompared;
   for (const GroupId id : std::span(slots).first(itemized ? slots.size() : 0))
-    plan.notes.push_back(note_of({live.find(id), next.find(id)}, rules));
+    add_notes({live.find(id), next.find(id)}, rules, plan.notes);
   plan.notes.push_back(note_of_import(kind, differences, itemized));
 }
 
@@ -250,7 +250,7 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, 
   if (auto refusal = amend(live_, std::move(revisions))) return refusal;
   plan_.room = room_for(plan_.live.revisions);
   for (const Revision& revision : plan_.live.revisions) {
-    plan_.notes.push_back(note_of(revision, rules_));
+    add_notes(revision, rules_, plan_.notes);
     const GroupPtr& before = revision.before;
     if (before && (!revision.after || revision.after->limits.serial != before->limits.serial))
       plan_.departures.push_back({before->name, before->limits.serial});
@@ -296,13 +296,6 @@ void ChangePlanner::number(Group& group) {
 // A table's row brings back a lost group's serial, unless a group of its name has been made meanwhile.
 void ChangePlanner::keep_live_serial(Group& group) const {
   if (const GroupPtr& live = live_.find(group.name)) group.limits.serial = live->limits.serial;
-}
-
-// A table holds only plans, so a staged group has the live one's passing states. A backup has its own.
-void ChangePlanner::follow_passing(const GroupPtr& live, Group& staged) const {
-  if (stage_->source == wire::BACKUP_SOURCE) return;
-  staged.passing = live ? live->passing : PassingStates{};
-  staged.derive_limits();
 }
 
 void ChangePlanner::number_group(Group& group) {
@@ -364,9 +357,9 @@ std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions)
       if (protects != is_protected(revision.before) &&
           (rules_ < wire::FIFTH_RULES ? protects : !stage_->has_own_protection(id)))
         renumbered->plan.is_protected = protects;
-      follow_passing(revision.after, *renumbered);
       if (stage_->source == wire::TABLE_SOURCE)
         renumbered->limits.serial = revision.after ? revision.after->limits.serial : next_serial();
+      renumbered->succeed(revision.after.get(), stage_->source == wire::BACKUP_SOURCE);
       if (stage_->source == wire::BACKUP_SOURCE && !revision.before)
         plan_.departures.push_back({staged->name, revision.after->limits.serial});
       mirrored.emplace_back(staged, std::move(renumbered));
@@ -404,7 +397,7 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
     } else if (rules_ >= wire::FIFTH_RULES) {
       plan_.protection_stated.push_back(group.id);
     }
-    follow_passing(live, group);
+    group.succeed(live.get(), stage_->source == wire::BACKUP_SOURCE);
     group.version = live && live->is_like(group) ? live->version : version_;
     if (live && live->limits.serial != group.limits.serial)
       plan_.departures.push_back({live->name, live->limits.serial});

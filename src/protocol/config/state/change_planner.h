@@ -105,7 +105,6 @@ class ChangePlanner {
   void number(Group& group);
   void number_ceilings(Group& group);
   void keep_live_serial(Group& group) const;
-  void follow_passing(const GroupPtr& live, Group& staged) const;
   void number_group(Group& group);
   [[nodiscard]] std::size_t slots_in_use() const;
   [[nodiscard]] bool take_slot(GroupId slot);  // If it is free.

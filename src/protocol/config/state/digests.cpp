@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <initializer_list>
 
+#include "config/quota.h"
 #include "config/state/members.h"
 
 namespace tidegate {
@@ -48,6 +49,8 @@ std::uint64_t digest_of(const GroupPtr& group) {
               plan.egress_cap.bits_per_second, static_cast<std::uint64_t>(plan.mode), plan.shadow,
               plan.is_protected});
   if (group->passing != PassingStates{}) digest.add(to_spec(group->passing).SerializeAsString());
+  if (plan.has_quota()) digest.add(describe_quota(plan));
+  if (group->tokens) digest.add(group->tokens->SerializeAsString());
   digest.add(group->packed_members);
   for (const PlacedCeiling& ceiling : group->ceilings) {
     digest.add(ceiling.member, ceiling.caps);

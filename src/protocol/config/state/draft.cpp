@@ -70,6 +70,8 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
   if (auto refusal = check_may_block(change, rules_)) return refusal;
   Sketch& sketch = sketch_of(change.name());
   if (!sketch.group && change.passing().has_reached_unix_ms()) return std::nullopt;
+  if (change.passing().has_counted() && (!sketch.group || sketch.group->limits.serial != change.serial()))
+    return std::nullopt;
   if (!sketch.group && !change.has_put()) {
     return Refusal{.code = absl::StatusCode::kNotFound, .message = "there is no such group"};
   }

@@ -433,14 +433,14 @@ std::vector<GroupPtr> ConfigMachine::list(std::string_view after, std::size_t li
   return state_->customers.live().list(after, limit);
 }
 
-std::optional<std::int64_t> ConfigMachine::next_boost_end() const {
-  const Catalog::BoostEnds& ends = state_->customers.live().boost_ends();
+std::optional<std::int64_t> ConfigMachine::next_end() const {
+  const Catalog::Ends& ends = state_->customers.live().ends();
   return ends.empty() ? std::nullopt : std::optional(ends.begin()->first);
 }
 
-std::vector<GroupPtr> ConfigMachine::boosts_ending_by(std::int64_t unix_ms, std::size_t limit) const {
+std::vector<GroupPtr> ConfigMachine::groups_due_by(std::int64_t unix_ms, std::size_t limit) const {
   std::vector<GroupPtr> groups;
-  for (const auto& [until, id] : state_->customers.live().boost_ends()) {
+  for (const auto& [until, id] : state_->customers.live().ends()) {
     if (until > unix_ms || groups.size() == limit) break;
     groups.push_back(find(id));
   }
@@ -481,7 +481,8 @@ ConfigView ConfigMachine::view() const {
           state_->customers.departures().share(),
           state_->customers.last_serial(),
           state_->customers.first_serial(),
-          import_doubts_.since_unix_ms()};
+          import_doubts_.since_unix_ms(),
+          state_->counts};
 }
 
 TablePlans ConfigMachine::table_plans() const {

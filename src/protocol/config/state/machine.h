@@ -23,6 +23,10 @@
 
 namespace tidegate {
 
+namespace wire {
+class BackupCounts;
+}
+
 class EventLog;
 struct ConfigState;
 struct PlannedCommand;
@@ -36,7 +40,8 @@ struct ConfigView {
   Departures departures;
   std::uint64_t last_serial = 0;
   std::uint64_t first_serial = 0;
-  std::int64_t doubted_since_unix_ms = 0;  // See ImportDoubts.
+  std::int64_t doubted_since_unix_ms = 0;            // See ImportDoubts.
+  std::shared_ptr<const wire::BackupCounts> counts;  // If it was read from a backup that has them.
 };
 
 struct TablePlans {
@@ -90,8 +95,9 @@ class ConfigMachine final : public consensus::StateMachine {
   [[nodiscard]] std::size_t group_count() const;
   [[nodiscard]] std::size_t member_count() const;
 
-  [[nodiscard]] std::optional<std::int64_t> next_boost_end() const;
-  [[nodiscard]] std::vector<GroupPtr> boosts_ending_by(std::int64_t unix_ms, std::size_t limit) const;
+  // See Group::next_end().
+  [[nodiscard]] std::optional<std::int64_t> next_end() const;
+  [[nodiscard]] std::vector<GroupPtr> groups_due_by(std::int64_t unix_ms, std::size_t limit) const;
 
   // While an earlier release's groups need rewriting, submit upgrade_command(). See mapped_members.h.
   [[nodiscard]] bool needs_upgrade() const;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/units.h"
+#include "config/quota.h"
 
 namespace tidegate {
 namespace {
@@ -41,9 +42,14 @@ std::optional<Refusal> change_passing(const wire::PassingChange& change, Rate mi
     passing.boost = boost_of(change.boost());
     return check_boost(passing.boost, min_cap, group.plan);
   }
+  if (change.has_top_up()) return top_up(group.plan, change.top_up(), passing);
+  if (auto month =
+          change.has_counted() ? after_count(group.plan, *passing.month, change.counted()) : std::nullopt)
+    passing.month = Boxed(*std::move(month));
+  if (passing.month->until_unix_ms() <= change.reached_unix_ms()) passing.month = {};
   if (change.has_suspended()) passing.is_suspended = change.suspended();
   if (change.end_boost() || passing.boost.until_unix_ms <= change.reached_unix_ms()) passing.boost = {};
-  return std::nullopt;
+  return change_tokens(change, group.tokens);
 }
 
 void describe_passing(const PassingStates& before, const PassingStates& after,
@@ -51,6 +57,19 @@ void describe_passing(const PassingStates& before, const PassingStates& after,
   if (before.boost != after.boost) parts.push_back(after.boost ? describe(after.boost) : "boost ended");
   if (before.is_suspended != after.is_suspended)
     parts.emplace_back(after.is_suspended ? "suspended" : "resumed");
+  if (after.month->extra() != 0 && after.month->extra() != before.month->extra())
+    parts.push_back(fmt::format("topped up by {} this month", bytes_to_string(after.month->extra())));
+  if (after.month->extra() == 0 && before.month->extra() != 0) parts.emplace_back("top-up ended");
+}
+
+void describe_tokens(const GroupTokens& before, const GroupTokens& after, std::vector<std::string>& parts) {
+  for (const auto& [these, those, verb] :
+       {std::tuple(&before, &after, "ended"), std::tuple(&after, &before, "added")}) {
+    for (const wire::GroupToken& token : (*these)->all()) {
+      if (std::ranges::count((*those)->all(), token.digest(), &wire::GroupToken::digest) == 0)
+        parts.push_back(fmt::format("token {} {}", id_of(token), verb));
+    }
+  }
 }
 
 }  // namespace tidegate

@@ -18,17 +18,23 @@ bool is_staying(const RosterEntry& server) { return server.state != ServerState:
 
 std::optional<Refusal> check_caps_fit(const Catalog& groups, Rate min_cap) {
   for (GroupId slot = 1; slot < groups.extent(); ++slot) {
-    GroupLimits limits = groups.outline(slot).limits;
-    if (const GroupPtr& group = groups.find(slot); group && groups.has_passing_states(slot))
-      limits.caps = group->plan.caps();
-    std::ranges::replace(limits.caps, kBlocked, kUnlimited);
-    const Rate lowest = std::ranges::min(limits.caps);
+    const GroupLimits limits = groups.outline(slot).limits;
+    std::array caps = {limits.caps[0], limits.caps[1], kUnlimited};
+    if (const GroupPtr& group = groups.find(slot); group && groups.has_passing_states(slot)) {
+      const GroupPlan& plan = group->plan;
+      caps = {plan.ingress_cap, plan.egress_cap, plan.has_quota() ? plan.over_quota : kUnlimited};
+    }
+    std::ranges::replace(caps, kBlocked, kUnlimited);
+    const Rate lowest = std::ranges::min(caps);
     if (!groups.is_taken(slot) || lowest >= min_cap) continue;
     const bool is_ceiling = limits.parent != kNoGroup;
     return Refusal{absl::StatusCode::kAborted, "min_cap",
                    fmt::format("{} has a {} of {}; raise that first",
                                groups.find(is_ceiling ? limits.parent : slot)->name,
-                               is_ceiling ? "ceiling" : "cap", to_string(lowest))};
+                               is_ceiling              ? "ceiling"
+                               : lowest == caps.back() ? "cap over quota"
+                                                       : "cap",
+                               to_string(lowest))};
   }
   return std::nullopt;
 }

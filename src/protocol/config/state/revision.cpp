@@ -7,6 +7,7 @@
 
 #include "base/units.h"
 #include "config/feed/gap_code.h"
+#include "config/quota.h"
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
 #include "config/state/minimums.h"
@@ -115,6 +116,7 @@ std::string summarize(const Revision& revision) {
   std::vector<std::string> parts;
   if (!revision.before) {
     parts.push_back("created: " + describe(*revision.after));
+    if (revision.after->plan.has_quota()) parts.push_back(describe_quota(revision.after->plan));
     describe_passing({}, revision.after->passing, parts);
     return absl::StrJoin(parts, "; ");
   }
@@ -132,12 +134,19 @@ std::string summarize(const Revision& revision) {
   if (was.shadow != is.shadow) parts.emplace_back(is.shadow ? "shadow on" : "shadow off");
   if (was.is_protected != is.is_protected)
     parts.emplace_back(is.is_protected ? "protection on" : "protection off");
+  if (was.has_quota() || is.has_quota()) {
+    if (const std::string words = describe_quota(is); words != describe_quota(was)) parts.push_back(words);
+  }
   describe_passing(revision.before->passing, revision.after->passing, parts);
+  describe_tokens(revision.before->tokens, revision.after->tokens, parts);
   if (!revision.removed.empty()) parts.push_back("removed " + name_a_few(revision.removed));
   if (!revision.added.empty()) parts.push_back("added " + name_a_few(revision.added));
   describe_ceilings(*revision.before, *revision.after, parts);
   describe_minimums(*revision.before, *revision.after, parts);
   if (!parts.empty()) return absl::StrJoin(parts, "; ");
+  if (revision.before->passing.month != revision.after->passing.month)
+    return revision.after->passing.month ? "the quota's count was brought up to date"
+                                         : "the quota's month ended";
   return revision.before->packed_members == revision.after->packed_members
              ? "no change"
              : "the same addresses, listed anew";

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/quota.h"
 #include "config/state/minimums.h"
 
 namespace tidegate {
@@ -14,6 +15,10 @@ std::optional<Refusal> check_settings(const Group& group) {
   const auto blocks = [](const std::array<Rate, 2>& caps) { return std::ranges::count(caps, kBlocked) > 0; };
   if (plan.shadow && (blocks(plan.caps()) || std::ranges::any_of(group.ceilings, blocks, &Ceiling::caps)))
     return refuse("shadow", "a group in shadow mode forwards everything, so nothing of it can be blocked");
+  if (auto refusal = check_quota(plan)) {
+    refusal->group = group.name;
+    return refusal;
+  }
   if (plan.mode != Mode::kExempt) return check_minimums(group);
   if (std::ranges::min(plan.caps()) != kUnlimited)
     return refuse("mode", "both caps of an exempt group must be unlimited");

@@ -25,6 +25,8 @@ void append_groups(const GroupSlots& groups, bool staged, std::string& bytes) {
     image.set_serial(group->limits.serial);
     image.set_version(group->version);
     *image.mutable_spec() = group->spec();
+    image.clear_tokens();
+    if (group->tokens) *image.mutable_tokens() = *group->tokens;
     image.clear_ceiling_ids();
     image.clear_ceiling_serials();
     for (const PlacedCeiling& ceiling : group->ceilings) {
@@ -95,7 +97,8 @@ std::optional<Refusal> load_group(const wire::GroupImage& image, Rate min_cap, C
   auto group = std::make_shared<Group>(Group{.name = image.name(),
                                              .id = image.id(),
                                              .limits = {.serial = image.serial()},
-                                             .version = image.version()});
+                                             .version = image.version(),
+                                             .tokens = GroupTokens(image.tokens())});
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(image.spec(), min_cap, *group, cover)) return refusal;
   const auto ceilings = static_cast<int>(group->ceilings.size());
@@ -128,6 +131,7 @@ std::optional<Refusal> load(const wire::ConfigImage& image, ConfigState& state) 
   state.version = image.version();
   state.last_heavy_version = image.last_heavy_version();
   for (const wire::CommandPart& part : image.command_parts()) state.uploads.add(part);
+  if (image.has_counts()) state.counts = std::make_shared<wire::BackupCounts>(image.counts());
   if (state.version == 0) return std::nullopt;
   state.fleet = {to_region(image.region()), image.region_version()};
   if (auto refusal = check_region(state.fleet.region)) return refusal;

@@ -23,6 +23,7 @@ struct ConfigState {
   History history;
   EventLog events;
   Uploads uploads;
+  std::shared_ptr<const wire::BackupCounts> counts;  // Only a backup has them, and no image gets them.
 };
 
 // Shares the groups and the history rather than copying them.

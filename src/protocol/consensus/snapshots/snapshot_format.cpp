@@ -78,4 +78,9 @@ absl::StatusOr<std::string_view> open_backup(std::string_view backup) {
   return opened->state;
 }
 
+void append_to_backup(std::string_view more, std::string& backup) {
+  backup.replace(backup.size() - kWord, kWord, more);
+  append_word(backup, XXH3_64bits(backup.data(), backup.size()));
+}
+
 }  // namespace tidegate::consensus

@@ -6,6 +6,8 @@ import { timeOfDay } from "./words.js";
 const LABELS = {
   group_boosted: ["good", "boost"], group_boost_ended: ["idle", "boost"],
   group_suspended: ["bad", "suspended"], group_resumed: ["good", "resumed"],
+  quota_warning: ["warn", "quota"], quota_reached: ["bad", "quota"], quota_lifted: ["good", "quota"],
+  group_topped_up: ["good", "top-up"],
   cap_full: ["warn", "cap full"], cap_eased: ["good", "eased"],
   provider_drops: ["bad", "drops"], provider_drops_ended: ["good", "ended"],
   server_down: ["bad", "down"], server_up: ["good", "up"],

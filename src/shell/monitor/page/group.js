@@ -119,6 +119,7 @@ export function showGroup(answer, fleet, live) {
     ...(answer.protected ? [element("span", "pill idle", "protected")] : []),
     ...(answer.in_force?.suspended ? [element("span", "pill bad", "suspended")] : []),
     ...(answer.in_force?.boost ? [element("span", "pill good", "boosted")] : []),
+    ...(answer.in_force?.quota_reached ? [element("span", "pill warn", "over quota")] : []),
     ...(answer.deleted ? [element("span", "pill idle", "since deleted")] : []));
   const member = !answer.address ? "" :
     `${answer.address} ${answer.moved ? "was then" : "is"} ${answer.partly ? "partly " : ""}in ${answer.group}. `;
@@ -138,9 +139,20 @@ export function showGroup(answer, fleet, live) {
   }
 }
 
+// The group's minimums, and its last changes that touched any.
+export function showMinimums({ minimums = [] }, events) {
+  const rate = (bitsPerSecond) => (bitsPerSecond ? formatRate(bitsPerSecond) : "–");
+  const changes = events.filter((event) => event.set_minimums?.length || event.removed_minimums?.length).slice(-CHANGES_SHOWN)
+    .map(({ time, summary }) => element("tr", "", element("td", "", time?.slice(0, 19).replace("T", " ")), element("td", "", summary)));
+  patch($("minimums"), ...(minimums.length || changes.length ? [element("h3", "", "Minimums")] : []),
+    ...(minimums.length ? [table("minimums", ["Address", "Ingress", "Egress"],
+      minimums.map((one) => [one.member, rate(one.ingress_rate), rate(one.egress_rate)]))] : []),
+    ...(changes.length ? [element("table", "changes", element("tbody", "", ...changes))] : []));
+}
+
 export function clearGroup(note, error = "") {
   patch($("group-name"), "One group");
   patch($("summary"), element("p", "quiet", note));
   patch($("missing"), error);
-  for (const id of [...Object.keys(DIRECTIONS), "usage"]) patch($(id));
+  for (const id of [...Object.keys(DIRECTIONS), "minimums", "usage"]) patch($(id));
 }

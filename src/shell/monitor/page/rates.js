@@ -1,5 +1,5 @@
-// The groups that lose the largest part of their traffic, however small they are, from /v1/rates.
-import { $, element, lookUp, patch, shadowMark, showTile, withData } from "./dom.js";
+// The groups that lose the largest part of their traffic, however small they are, and those at their cap, from /v1/rates.
+import { $, element, lookUp, patch, shadowMark, showTile, table, withData } from "./dom.js";
 import { causeInWords, count, formatPercent, formatRate } from "./words.js";
 
 // The provider's part comes first however small it is, as no flood excuses it.
@@ -31,6 +31,20 @@ function showLosing(rows, note) {
   patch($("losing"), ...rows);
   $("losing-table").hidden = rows.length === 0;
   patch($("losing-note"), note);
+}
+
+export function clearFull() {
+  $("full-card").hidden = true;
+  patch($("full-list"));
+}
+
+export function showFull({ groups, groups_at_cap: all }) {
+  const rows = groups.flatMap((group) => ["ingress", "egress"].filter((name) => group[name].at_cap).map((name) =>
+    [lookUp(group.group), name, formatRate(group[name].cap), formatRate(group[name].offered_bps)]));
+  $("full-card").hidden = all === 0;
+  $("all-full").hidden = groups.length >= all;
+  patch($("all-full"), `Show all ${all.toLocaleString("en")}`);
+  patch($("full-list"), table("at-cap", ["Group", "Direction", "Cap", "Offered"], rows));
 }
 
 export function clearRates(note = "") {

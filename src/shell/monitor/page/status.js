@@ -1,8 +1,8 @@
 // Signs in, keeps the choice in the page's address, and asks the replica again and again.
 import { $, patch, pointerAtRest } from "./dom.js";
 import { clearEvents, showEvents } from "./events.js";
-import { clearGroup, showGroup } from "./group.js";
-import { clearRates, showRates } from "./rates.js";
+import { clearGroup, showGroup, showMinimums } from "./group.js";
+import { clearFull, clearRates, showFull, showRates } from "./rates.js";
 import { showOutage, showRegion, showSlowness } from "./region.js";
 import { showNoUsage, showUsage } from "./usage.js";
 import { formatTime } from "./words.js";
@@ -11,6 +11,9 @@ const REFRESH_MS = 2000;
 const USAGE_REFRESH_MS = 30000;
 const RATES_PATIENCE_MS = 45000;
 const SLOW_MS = 1000;
+const EVENTS_SHOWN = 50;
+const FULL_SHOWN = 20;
+const LONGEST_PAGE = 10000;
 const DEFAULT_WINDOW = "60";
 const WRONG_TOKEN = "That token is not known to this region.";
 
@@ -49,6 +52,9 @@ function record(changes) {
   $("later").disabled = $("now").disabled = !at;
 }
 
+// A token that reads one group has its name at the end.
+const ownGroup = () => /^tgc_[0-9a-f]{48}_(.+)$/.exec(sessionStorage.token)?.[1];
+
 let region;  // The last overview.
 let shown;   // The last answer about the chosen group.
 
@@ -77,6 +83,7 @@ const isDown = () => $("region").classList.contains("down");
 const statesIn = (overview) => overview && [...overview.allocators, ...overview.servers].map((node) => node.state).join();
 
 function askAboutRegion() {
+  if (ownGroup()) return call("v1/events?last=0", "events");  // Which shows only that the token is good.
   const slow = setTimeout(() => region && !isDown() && showSlowness(region), SLOW_MS);
   return Promise.all([call("v1/overview", "busiest"), call("v1/status", "problems")]).finally(() => clearTimeout(slow));
 }
@@ -86,6 +93,8 @@ const pollRegion = poller(askAboutRegion, (answer) => {
   const before = statesIn(region);
   $("region").hidden = $("sign-out").hidden = false;
   $("sign-in").hidden = true;
+  $("region").classList.toggle("customer", Boolean(ownGroup()));
+  if (ownGroup()) return region ? undefined : showOwnGroup();
   $("region").classList.toggle("down", answer instanceof Error);
   if (answer instanceof Error) {
     shown = undefined;
@@ -99,6 +108,13 @@ const pollRegion = poller(askAboutRegion, (answer) => {
   else if (wasDown || before !== statesIn(region)) pollGroup();  // A node that is back has its history.
 });
 
+function showOwnGroup() {
+  region = { servers: [] };
+  $("region").classList.remove("down");
+  pollLists();
+  choose({ group: ownGroup(), by: "name" });
+}
+
 const reasonOf = (error) => (error instanceof Refusal ? error.message : "This replica does not answer.");
 
 // Each list is asked for by itself, so that a slow one holds up nothing else. It rests during an outage.
@@ -107,27 +123,64 @@ function listPoller(ask, show, clear) {
   return poller(async () => isWanted() && ask(), (answer) => {
     if (!answer || !isWanted()) clear();
     else if (answer instanceof Error) clear(reasonOf(answer));
-    else show(answer, region);
+    else return show(answer, region);
   });
 }
 
-const listPollers = [
-  listPoller(() => call("v1/rates?sort=loss&limit=8", "busy_groups", RATES_PATIENCE_MS), showRates, clearRates),
-  listPoller(() => call("v1/events?last=50", "events"), showEvents, clearEvents)];
+const askAboutRates = (query) => !ownGroup() && call(`v1/rates?${query}`, "busy_groups", RATES_PATIENCE_MS);
+
+let showsAllFull = false;
+async function askAboutFull() {
+  const query = `at_cap=true&limit=${showsAllFull ? LONGEST_PAGE : FULL_SHOWN}`;
+  const answer = await askAboutRates(query);
+  for (let page = answer; showsAllFull && page.next; answer.groups.push(...page.groups)) {
+    page = await askAboutRates(`${query}&after=${page.next}`);
+  }
+  return answer;
+}
+
+let eventPages = [];  // The cursor before which each older page lies.
+let oldestEvent;
+const askAboutEvents = () => call(`v1/events?last=${EVENTS_SHOWN + 1}&before=${eventPages.at(-1) ?? ""}`, "events");
+
+function showEventPage({ events }) {
+  const page = events.slice(-EVENTS_SHOWN);
+  oldestEvent = page[0]?.cursor;
+  $("older-events").disabled = events.length === page.length;
+  $("newer-events").disabled = eventPages.length === 0;
+  showEvents({ events: page }, region);
+}
+
+const pollEvents = listPoller(askAboutEvents, showEventPage, clearEvents);
+const pollFull = listPoller(askAboutFull, (answer) => {
+  showFull(answer);
+  return REFRESH_MS * (1 + answer.groups.length / 500);
+}, clearFull);
+const listPollers = [listPoller(() => askAboutRates("sort=loss&limit=8"), showRates, clearRates), pollFull, pollEvents];
 const pollLists = () => listPollers.forEach((poll) => poll());
 
 function clearPanels() {
   clearGroup("");
   clearRates();
+  clearFull();
   clearEvents();
 }
 
-const askAboutUsage = async () => shown && call(`v1/usage/${encodeURIComponent(shown.group)}?serial=${shown.serial}`, "intervals");
+const askAboutUsage = async () => shown && Promise.all([
+  call(`v1/usage/${encodeURIComponent(shown.group)}?serial=${shown.serial}`, "intervals"),
+  shown.plan?.over_quota && call(`v1/groups/${encodeURIComponent(shown.group)}/quota`, "used_bytes")]);
 
 const pollUsage = poller(askAboutUsage, (answer) => {
   if (!answer || !shown) return REFRESH_MS;
   if (answer instanceof Error) return showNoUsage(reasonOf(answer));
-  showUsage(answer);
+  showUsage(...answer);
+  return USAGE_REFRESH_MS;
+});
+
+const askAboutMinimums = async () => shown && call(`v1/events?last=200&group=${encodeURIComponent(shown.group)}`, "events");
+
+const pollMinimums = poller(askAboutMinimums, (answer) => {
+  if (shown) showMinimums(shown, (answer?.events ?? []).filter(({ serial }) => serial === shown.serial));
   return USAGE_REFRESH_MS;
 });
 
@@ -139,11 +192,13 @@ async function askAboutGroup() {
 }
 
 const pollGroup = poller(askAboutGroup, (answer) => {
-  const before = shown?.serial;
+  const terms = () => JSON.stringify([shown?.serial, shown?.plan, shown?.in_force, shown?.minimums]);
+  const before = terms();
   shown = answer instanceof Error ? undefined : answer;
-  if (shown?.serial !== before) {
+  if (terms() !== before) {
     patch($("usage"));
     pollUsage();
+    pollMinimums();
   }
   if (answer instanceof Error) return clearGroup("", reasonOf(answer));
   if (!answer) return clearGroup("Pick a busy group, or look one up.");
@@ -171,6 +226,7 @@ function step(windows) {
 function signOut(reason) {
   sessionStorage.removeItem("token");
   region = shown = undefined;
+  eventPages = [];
   clearPanels();
   for (const id of ["source", "problems", "notices", "fleet", "busiest"]) patch($(id));
   $("sign-in-error").textContent = reason;
@@ -185,10 +241,10 @@ $("sign-in").onsubmit = (event) => {
   $("token").value = "";
   pollRegion();
 };
-$("search").onsubmit = $("time").onsubmit = (event) => {
+$("search").onsubmit = $("time").onsubmit = $("window").onchange = (event) => {
   event.preventDefault();
   const group = $("subject").value.trim();
-  choose({ ...(group && { group, by: "" }), at: $("at").value.trim() });
+  choose({ ...(group && { group, by: "" }), at: $("at").value.trim(), window: $("window").value });
 };
 $("lists").onclick = ({ target }) => {
   if (!target.dataset.subject) return;
@@ -196,7 +252,15 @@ $("lists").onclick = ({ target }) => {
   choose({ group: target.dataset.subject, by: "name", ...(target.dataset.at && { at: target.dataset.at }) });
   $("search").scrollIntoView({ block: "nearest" });
 };
-$("window").onchange = () => choose({ window: $("window").value });
+$("all-full").onclick = () => {
+  showsAllFull = true;
+  pollFull();
+};
+$("older-events").onclick = $("newer-events").onclick = ({ target }) => {
+  if (target.id === "newer-events") eventPages.pop();
+  else if (oldestEvent !== eventPages.at(-1)) eventPages.push(oldestEvent);
+  pollEvents();
+};
 $("earlier").onclick = () => step(-1);
 $("later").onclick = () => step(1);
 $("now").onclick = () => choose({ at: "" });
@@ -211,6 +275,7 @@ document.onvisibilitychange = () => {
   pollLists();
   pollGroup();
   pollUsage();
+  pollMinimums();
 };
 
 record({});

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "config/plan.h"
+#include "config/state/refusal.h"
+
+// A quota is so many bytes in a calendar month. The books count them, and the configuration has only what
+// they showed at the last decision, in a wire::QuotaMonth. Whether a quota binds is a function of that and
+// the plan, so a purchase lifts it in the same change. See journal/quotas.md.
+namespace tidegate {
+
+inline constexpr std::uint64_t kHighestQuota = 1'000'000'000'000'000'000;
+inline constexpr std::array<std::uint32_t, 2> kQuotaMarks = {80, 100};  // Percent. Each has its event.
+inline constexpr std::array<std::string_view, 3> kQuotaDirectionNames = {"both", "ingress", "egress"};
+
+struct QuotaUse {
+  std::uint64_t used = 0;
+  std::uint64_t allowance = 0;  // Zero is no quota.
+
+  void add(const QuotaUse& more);
+  [[nodiscard]] std::uint32_t mark() const;  // The highest that has been reached, or 0.
+  [[nodiscard]] bool is_over() const { return mark() == kQuotaMarks.back(); }
+  [[nodiscard]] std::uint64_t bytes_to_next_mark() const;  // While it has an allowance, and is not over.
+};
+
+[[nodiscard]] bool counts(const GroupPlan& plan, Direction direction);
+
+// The group's own part of its pool, if it has sent so many bytes in each direction.
+[[nodiscard]] QuotaUse own_use(const GroupPlan& plan, std::array<std::uint64_t, 2> bytes,
+                               std::uint64_t extra);
+
+// With the rest of its pool. Nothing is used while that is unknown.
+[[nodiscard]] QuotaUse quota_use(const GroupPlan& plan, const wire::QuotaMonth& month);
+
+// What is to be saved after a new count. Nothing if that would decide nothing.
+[[nodiscard]] std::optional<wire::QuotaMonth> after_count(const GroupPlan& plan,
+                                                          const wire::QuotaMonth& saved,
+                                                          const wire::QuotaMonth& counted);
+
+[[nodiscard]] std::optional<Refusal> top_up(const GroupPlan& plan, const wire::QuotaMonth& order,
+                                            PassingStates& passing);
+
+// Whether the plan's fields about its quota fit together.
+[[nodiscard]] std::optional<Refusal> check_quota(const GroupPlan& plan);
+
+// Whether any of these changes has a field that the levels before kPassingStates lack.
+[[nodiscard]] bool needs_passing_states(const wire::GroupChanges& changes);
+
+// The first second of the calendar month, in UTC, that is so many `later` than this second's.
+[[nodiscard]] std::int64_t start_of_month(std::int64_t second, int later = 0);
+
+// Such as `quota 20TB of egress in pool acme, then 10Mbps`, or `no quota`.
+[[nodiscard]] std::string describe_quota(const GroupPlan& plan);
+
+}  // namespace tidegate
