@@ -2,7 +2,8 @@
 //
 //   wire_peer OUTSIDE_PORT MEMBERS_PORT BUSY_CAP_BITS CORE...
 //
-// With a cap of 0 it is bare. Each core's shapers get an equal part of each cap. It runs until it is killed.
+// With a cap of 0 it is bare. Each core's shapers get an equal part of each cap. With "own" it is bare on
+// the wire server's ports, and not on DPDK's driver. It runs until it is killed.
 #include <rte_hash.h>
 #include <rte_hash_crc.h>
 #include <rte_ip.h>
@@ -10,12 +11,13 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstdio>
 #include <cstring>
 #include <thread>
 
+#include "bump/dpdk_port.h"
+#include "bump/port_pair.h"
+#include "cores.h"
 #include "crowd.h"
-#include "ends.h"
 
 namespace tidegate::bench {
 namespace {
@@ -96,34 +98,65 @@ std::size_t shape(rte_sched_port* shaper, const rte_hash* table, bool are_upload
   return rte_sched_port_dequeue(shaper, frames.data(), frames.size());
 }
 
+void forward_on_own_ports(const std::vector<std::string>& words) {
+  bump::PortPair pair;
+  check(pair.open({words[0], words[1]}, words.size() - 3, 0).ok(), "the ports open");
+  const std::array ends = {&pair.outside(), &pair.members()};
+  std::vector<std::jthread> threads;
+  for (std::size_t queue = 0; queue < words.size() - 3; ++queue) {
+    threads.emplace_back([&, queue] {
+      settle_on(std::stoul(words[3 + queue]));
+      std::array<ports::Frame, kBurst> room{};
+      for (std::size_t side = 0;; side = 1 - side) {
+        const std::span frames = std::span(room).first(ends[side]->receive(queue, room));
+        if (!frames.empty()) ends[side]->free(queue, frames.subspan(ends[1 - side]->send(queue, frames)));
+      }
+    });
+  }
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
+    for (ports::Port* const end : ends) end->check_link();
+  }
+}
+
 void run(const std::vector<std::string>& words) {
   check(words.size() >= 4, "it is given two ports, a cap and cores");
+  if (words[2] == "own") return forward_on_own_ports(words);
   const std::size_t queues = words.size() - 3;
   const std::uint64_t busy_bytes = std::stoull(words[2]) / 8 / queues;
+  constexpr std::size_t kBuffers = 40'000;
   constexpr std::size_t kShaperBuffers = 100'000;  // As much memory as a table, or two shapers, takes.
-  const Ends ends({words[0], words[1]}, queues, 40'000, busy_bytes == 0 ? 0 : (queues + 1) * kShaperBuffers);
+  const std::size_t spare = busy_bytes == 0 ? 0 : (queues + 1) * kShaperBuffers;
+  check(bump::start_dpdk(std::span(words).first(2), queues * kBuffers + spare).ok(), "DPDK starts");
+  std::vector<rte_mempool*> pools(queues);
+  for (std::size_t i = 0; i < queues; ++i)
+    pools[i] = bump::make_buffers("frames" + std::to_string(i), kBuffers, SOCKET_ID_ANY).value();
   const rte_hash* const table = busy_bytes == 0 ? nullptr : make_table();
+  std::vector<std::array<rte_sched_port*, 2>> shapers(queues);
+  for (std::size_t i = 0; table != nullptr && i < queues; ++i)
+    shapers[i] = {make_shaper(busy_bytes), make_shaper(busy_bytes)};
+  const std::array ends = {bump::DpdkPort::open(ports::Spelling(words[0])).value(),
+                           bump::DpdkPort::open(ports::Spelling(words[1])).value()};
+  for (const auto& end : ends) check(end->start(pools).ok(), "a port starts");
+
   std::vector<std::jthread> threads;
+  threads.reserve(queues);
   for (std::size_t queue = 0; queue < queues; ++queue) {
-    std::array<rte_sched_port*, 2> shapers{};
-    if (table != nullptr) shapers = {make_shaper(busy_bytes), make_shaper(busy_bytes)};
-    threads.emplace_back([&, queue, shapers] {
+    threads.emplace_back([&, queue] {
       settle_on(std::stoul(words[3 + queue]));
       std::array<rte_mbuf*, kBurst> frames{};
       for (std::size_t side = 0;; side = 1 - side) {
-        std::size_t count = ends.ports[side]->receive(queue, frames);
-        if (table != nullptr) count = shape(shapers[side], table, side == 1, frames, count);
+        std::size_t count = rte_eth_rx_burst(ends[side]->id(), queue, frames.data(), kBurst);
+        if (table != nullptr) count = shape(shapers[queue][side], table, side == 1, frames, count);
         const std::size_t sent =
-            count == 0 ? 0 : ends.ports[1 - side]->send(queue, std::span(frames).first(count));
+            count == 0 ? 0 : rte_eth_tx_burst(ends[1 - side]->id(), queue, frames.data(), count);
         rte_pktmbuf_free_bulk(frames.data() + sent, count - sent);
       }
     });
   }
-  std::puts("ready");
-  std::fflush(stdout);
 }
 
 }  // namespace
 }  // namespace tidegate::bench
 
+// NOLINTNEXTLINE(bugprone-exception-escape): it ends the benchmark.
 int main(int argc, char** argv) { tidegate::bench::run({argv + 1, argv + argc}); }

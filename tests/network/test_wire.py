@@ -131,12 +131,16 @@ class Wire(unittest.TestCase):
         self.region.start("s1")
 
     def test_tcp_fills_its_cap_and_a_planned_stop_exits_in_order(self):
+        """One flow alone does not keep offering the cap: see journal/bugs/one-flow-backs-off-after-a-stall.md."""
         self.start("--cap 50Mbps")
         for address, direction in ((STRANGERS[4], ""), (STRANGERS[6], "--reverse")):
             with subprocess.Popen(words_for("iperf3 --server --one-off", "internet"),
-                                  stdout=subprocess.DEVNULL):
-                eventually(lambda: ":5201" in run("ss -ltn", "internet"))
-                report = json.loads(run(f"iperf3 -c {address} -t 3 -O 1 --json {direction}", "customer"))
+                                  stdout=subprocess.DEVNULL) as server:
+                try:
+                    eventually(lambda: ":5201" in run("ss -ltn", "internet"))
+                    report = json.loads(run(f"iperf3 -c {address} -t 3 -O 1 -P 8 --json {direction}", "customer"))
+                finally:
+                    server.kill()
             with floor(self):
                 self.assertGreater(report["end"]["sum_received"]["bits_per_second"], 0.9 * 0.95 * 50e6)
             self.assertLess(report["end"]["sum_received"]["bits_per_second"], 50e6)
@@ -174,6 +178,18 @@ class Wire(unittest.TestCase):
         run("ip link delete spare")
         self.assertEqual(self.region.nodes["s0"].wait(30), 1)
 
+    def test_frames_cross_two_servers_that_memif_joins_and_both_bill_them(self):
+        memif = f"net_memif0,socket-abstract=no,socket={self.region.folder}/memif"
+        self.region.write([{"wire": {**SERVERS[0]["wire"], "members": memif + ",role=server"}},
+                           {"wire": {**SERVERS[0]["wire"], "outside": memif}}])
+        self.start("--cap 10Gbps")
+        down = [frame(download(number, length=100 + 4 * number)) for number in range(300)]
+        up = [frame(upload(number)) for number in range(300)]
+        offer([(self.internet[0], each) for each in down] + [(self.customer[0], each) for each in up], 1000)
+        self.assertCountEqual([arrival.frame for arrival in self.customer[0].collect()], down)
+        self.assertCountEqual([arrival.frame for arrival in self.internet[0].collect()], up)
+        self.expect_bill(2 * sum(range(100, 1300, 4)), 2 * 300 * 1250)
+
     def test_memif_starts_again_after_a_crash(self):
         port = "net_memif{0},id={0},role=server,socket-abstract=no,socket=" + f"{self.region.folder}/memif"
         self.region.write([{"wire": {"outside": port.format(0), "members": port.format(1)}}, SERVERS[1]])
@@ -196,6 +212,8 @@ class Wire(unittest.TestCase):
                 ({"wire": {**good, "outside": "outside0"}}, 1, "Give a PCI address, or a virtual device"),
                 ({"wire": {**good, "members": "net_af_xdp1,iface=none"}}, 1, "the port `members`: DPDK"),
                 ({"wire": {**good, "outside": "ffff:ff:1f.7"}}, 1, "huge pages|has no card"),
+                ({"wire": {**good, "members": "net_af_xdp1,iface=outside0"}}, 2, "both ports name the device"),
+                ({"wire": {**good, "members": "net_memif0,role=master"}}, 2, "the port `members`: role"),
                 ({"wire": good, "threads": 2}, 2, r"1 queue\(s\) for 2 threads"),
                 ({"wire": {**good, "outside": "net_af_xdp0,iface=outside1"}}, 2, "has 2 receive queues"),
                 ({"wire": {**good, "cores": [1023]}}, 2, "may not run on core 1023")):

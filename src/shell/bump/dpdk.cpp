@@ -4,20 +4,18 @@
 #include <absl/strings/str_join.h>
 #include <rte_eal.h>
 #include <rte_errno.h>
+#include <rte_lcore.h>
 #include <rte_log.h>
 #include <rte_mbuf.h>
 #include <rte_pci.h>
 #include <sched.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <fstream>
 #include <vector>
-
-#include "base/status.h"
-#include "net/fd.h"
 
 namespace tidegate::bump {
 namespace {
@@ -29,6 +27,8 @@ constexpr std::size_t kBytesPerBuffer = 2600;
 constexpr std::size_t kSmallPage = 4096;
 constexpr std::size_t kOtherBytes = 64 * kMebibyte;  // Rings, and the drivers' own.
 
+constinit std::atomic<bool> is_started = false;
+
 std::size_t free_huge_bytes() {
   std::size_t bytes = 0;
   for (const std::size_t kibibytes : {2048, 1024 * 1024}) {
@@ -39,15 +39,13 @@ std::size_t free_huge_bytes() {
   return bytes;
 }
 
-absl::StatusOr<std::vector<unsigned>> other_cores(std::span<const unsigned> busy_cores) {
-  cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0) return errno_status("cannot list the cores");
-  for (const unsigned core : busy_cores) CPU_CLR(core, &allowed);
+std::vector<unsigned> own_cores() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &allowed)) cores.push_back(core);
   }
-  if (cores.empty()) return absl::InvalidArgumentError("cores: leave one for the server's other threads");
   return cores;
 }
 
@@ -70,11 +68,9 @@ std::optional<std::string> pci_address_of(const std::string& port) {
   return name.data();
 }
 
-absl::Status start_dpdk(std::span<const std::string> ports, std::size_t buffers,
-                        std::span<const unsigned> busy_cores) {
-  TIDEGATE_ASSIGN(const std::vector<unsigned> cores, other_cores(busy_cores));
+absl::Status start_dpdk(std::span<const std::string> ports, std::size_t buffers) {
   std::vector<std::string> words = {"tidegate", "--no-telemetry", "--log-level=warning", "--lcores",
-                                    fmt::format("0@({})", absl::StrJoin(cores, ","))};
+                                    fmt::format("0@({})", absl::StrJoin(own_cores(), ","))};
   bool has_cards = false;
   for (const std::string& port : ports) {
     if (!pci_address_of(port)) continue;
@@ -101,7 +97,12 @@ absl::Status start_dpdk(std::span<const std::string> ports, std::size_t buffers,
   for (std::string& word : words) arguments.push_back(word.data());
   if (rte_eal_init(static_cast<int>(arguments.size()), arguments.data()) < 0)
     return dpdk_status(-rte_errno, "cannot start DPDK");
+  is_started = true;
   return absl::OkStatus();
+}
+
+void register_thread() {
+  if (is_started) rte_thread_register();
 }
 
 absl::StatusOr<rte_mempool*> make_buffers(const std::string& name, std::size_t count, int socket) {

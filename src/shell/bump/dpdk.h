@@ -16,9 +16,11 @@ namespace tidegate::bump {
 [[nodiscard]] std::optional<std::string> pci_address_of(const std::string& port);
 
 // Once in a process, with memory for that many buffers. Cards need huge pages, and virtual devices use them
-// if enough are free. The calling thread keeps off the `busy_cores` from then on, as do those that it starts.
-[[nodiscard]] absl::Status start_dpdk(std::span<const std::string> ports, std::size_t buffers,
-                                      std::span<const unsigned> busy_cores);
+// if enough are free.
+[[nodiscard]] absl::Status start_dpdk(std::span<const std::string> ports, std::size_t buffers);
+
+// Gives the calling thread a cache of buffers, if DPDK has been started.
+void register_thread();
 
 // Each buffer holds a frame of 2 kB, or a part of a longer one.
 [[nodiscard]] absl::StatusOr<rte_mempool*> make_buffers(const std::string& name, std::size_t count,

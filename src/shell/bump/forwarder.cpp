@@ -1,10 +1,10 @@
 #include "bump/forwarder.h"
 
-#include <rte_lcore.h>
 #include <sys/prctl.h>
 
 #include <thread>
 
+#include "bump/dpdk.h"
 #include "embed/batch.h"
 #include "net/clock.h"
 #include "packet/ethernet.h"
@@ -18,29 +18,25 @@ constexpr Duration kNap = 50us;
 
 constexpr Duration kSampleGap = 10ms;
 
-using Frames = std::array<rte_mbuf*, TIDEGATE_MAX_BURST>;
-
-std::span<rte_mbuf*> frames_of(std::span<const tidegate_buffer> buffers, Frames& frames) {
-  for (std::size_t i = 0; i < buffers.size(); ++i) frames[i] = static_cast<rte_mbuf*>(buffers[i].handle);
-  return std::span(frames).first(buffers.size());
+std::span<const std::byte> bytes_of(const ports::Frame& frame) {
+  return {static_cast<const std::byte*>(frame.bytes), frame.size};
 }
 
 }  // namespace
 
-Forwarder::Forwarder(ServerHost& host, std::uint16_t queue, const Port& outside, const Port& members)
+Forwarder::Forwarder(ServerHost& host, std::size_t queue, ports::Port& outside, ports::Port& members)
     : queue_(queue),
-      outside_(outside),
-      members_(members),
+      ports_{&outside, &members},
       worker_{host.node().worker(queue), host.counters(queue), host.reminders(), clock_origin()} {}
 
 void Forwarder::run(const std::stop_token& stop) {
-  rte_thread_register();  // For a cache of buffers.
+  register_thread();
   prctl(PR_SET_TIMERSLACK, 1);
   Instant busy_at = local_now();
   Instant sampled_at = busy_at;
   while (!stop.stop_requested()) {
-    const bool has_uploads = take_from(members_, TIDEGATE_FRAMES_FROM_MEMBERS);
-    const bool has_downloads = take_from(outside_, TIDEGATE_FRAMES_TO_MEMBERS);
+    const bool has_uploads = take_from(kMembers);
+    const bool has_downloads = take_from(kOutside);
     const Instant now = local_now();
     if (now - sampled_at > kSampleGap) {
       wants_sample_ = true;
@@ -54,45 +50,40 @@ void Forwarder::run(const std::stop_token& stop) {
     tidegate_worker_run(&worker_, nullptr, 0, &either);
     if (now - busy_at > kIdleAfter) std::this_thread::sleep_for(kNap);
   }
-  rte_thread_unregister();
 }
 
-bool Forwarder::take_from(const Port& port, tidegate_format format) {
-  std::array<rte_mbuf*, kBurst> frames;
-  const std::size_t received = port.receive(queue_, frames);
+bool Forwarder::take_from(Side side) {
+  const std::size_t received = ports_[side]->receive(queue_, frames_);
   if (received == 0) return false;
+  const tidegate_format format = side == kMembers ? TIDEGATE_FRAMES_FROM_MEMBERS : TIDEGATE_FRAMES_TO_MEMBERS;
+  const std::size_t longest = ports_[1 - side]->longest_frame();
   std::size_t count = 0;
-  for (rte_mbuf* const frame : std::span(frames).first(received)) {
-    if (!opposite(port).can_send(*frame)) {
+  for (ports::Frame& frame : std::span(frames_).first(received)) {
+    if (frame.size > longest) {
       drop_too_big(frame, format);
       continue;
     }
-    tidegate_buffer& buffer = buffers_[count++];
-    buffer.bytes = rte_pktmbuf_mtod(frame, void*);
-    buffer.size = frame->pkt_len;
-    buffer.handle = frame;
-    rte_prefetch0(buffer.bytes);
+    if (&frame != &frames_[count]) frames_[count] = frame;
+    frames_[count++].from.port = side;
   }
-  if (count > 0 && std::exchange(wants_sample_, false)) sample(buffers_.front(), format);
+  if (count > 0 && std::exchange(wants_sample_, false)) sample(frames_.front(), format);
   const tidegate_data_plane callbacks = plane(format);
-  tidegate_worker_run(&worker_, buffers_.data(), count, &callbacks);
+  tidegate_worker_run(&worker_, frames_.data(), count, &callbacks);
   return true;
 }
 
-void Forwarder::drop_too_big(rte_mbuf* frame, tidegate_format format) {
+void Forwarder::drop_too_big(const ports::Frame& frame, tidegate_format format) {
   PacketHeader header{.payers = embed::payers_of(format)};
-  if (ethernet::parse({rte_pktmbuf_mtod(frame, std::byte*), frame->pkt_len}, header) == PacketFault::kNone)
+  if (ethernet::parse(bytes_of(frame), header) == PacketFault::kNone)
     worker_.worker.count_lost(local_now(), header, PacketOutcomes::kTooBig);
   worker_.counters.received.add(1);
   worker_.counters.too_big.add(1);
-  rte_pktmbuf_free(frame);
+  ports_[kOutside]->free(queue_, {&frame, 1});
 }
 
-void Forwarder::sample(const tidegate_buffer& buffer, tidegate_format format) {
+void Forwarder::sample(const ports::Frame& frame, tidegate_format format) {
   PacketHeader header;
-  if (ethernet::parse({static_cast<const std::byte*>(buffer.bytes), buffer.size}, header) !=
-      PacketFault::kNone)
-    return;
+  if (ethernet::parse(bytes_of(frame), header) != PacketFault::kNone) return;
   auto [payer, peer] = worker_.worker.party_of(header);
   if (format == TIDEGATE_FRAMES_TO_MEMBERS) std::swap(payer, peer);
   if (payer != kNoGroup) paying_samples_.add(1);
@@ -100,16 +91,13 @@ void Forwarder::sample(const tidegate_buffer& buffer, tidegate_format format) {
 }
 
 tidegate_data_plane Forwarder::plane(tidegate_format format) {
-  const auto send = [](void* context, const tidegate_buffer* buffers, std::size_t count) {
+  const auto send = [](void* context, const ports::Frame* frames, std::size_t count) {
     const auto& self = *static_cast<const Forwarder*>(context);
-    Frames room;
-    const std::span frames = frames_of({buffers, count}, room);
-    return (self.outside_.has_received(*frames.front()) ? self.members_ : self.outside_)
-        .send(self.queue_, frames);
+    return self.ports_[1 - frames->from.port]->send(self.queue_, {frames, count});
   };
-  const auto free = [](void* /*context*/, const tidegate_buffer* buffers, std::size_t count) {
-    Frames room;
-    rte_pktmbuf_free_bulk(frames_of({buffers, count}, room).data(), count);
+  const auto free = [](void* context, const ports::Frame* frames, std::size_t count) {
+    const auto& self = *static_cast<const Forwarder*>(context);
+    self.ports_[kOutside]->free(self.queue_, {frames, count});
   };
   return {.format = format, .context = this, .send = send, .free = free};
 }

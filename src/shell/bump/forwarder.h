@@ -5,18 +5,17 @@
 #include <stop_token>
 
 #include "base/published.h"
-#include "bump/port.h"
 #include "embed/handles.h"
+#include "ports/port.h"
 
 namespace tidegate::bump {
 
 // Moves the frames of one queue of each port to the other port, through a worker of the library.
 class Forwarder {
  public:
-  // What it may have in hand at once: held, in its four queues, and in its thread's cache.
-  static constexpr std::size_t kBuffers = TIDEGATE_MAX_TICKETS + 4 * Port::kQueueLength + 1024;
+  static constexpr std::size_t kMostFrames = TIDEGATE_MAX_TICKETS;  // That it holds.
 
-  Forwarder(ServerHost& host, std::uint16_t queue, const Port& outside, const Port& members);
+  Forwarder(ServerHost& host, std::size_t queue, ports::Port& outside, ports::Port& members);
 
   void run(const std::stop_token& stop);
 
@@ -26,23 +25,22 @@ class Forwarder {
   [[nodiscard]] std::uint64_t reversed_samples() const { return reversed_samples_.get(); }
 
  private:
-  static constexpr std::size_t kBurst = 2 * TIDEGATE_MAX_BURST;
+  // A frame carries this as the port of its `from`, for as long as it is held.
+  enum Side : std::uint8_t { kOutside, kMembers };
 
-  [[nodiscard]] const Port& opposite(const Port& port) const {
-    return &port == &outside_ ? members_ : outside_;
-  }
-  [[nodiscard]] bool take_from(const Port& port, tidegate_format format);
-  void drop_too_big(rte_mbuf* frame, tidegate_format format);
-  void sample(const tidegate_buffer& buffer, tidegate_format format);
+  static constexpr std::size_t kBurst = 64;
+
+  [[nodiscard]] bool take_from(Side side);
+  void drop_too_big(const ports::Frame& frame, tidegate_format format);
+  void sample(const ports::Frame& frame, tidegate_format format);
   [[nodiscard]] tidegate_data_plane plane(tidegate_format format);
 
-  std::uint16_t queue_;
-  const Port& outside_;
-  const Port& members_;
+  std::size_t queue_;
+  std::array<ports::Port*, 2> ports_;
   bool wants_sample_ = false;
   Published<std::uint64_t> paying_samples_;
   Published<std::uint64_t> reversed_samples_;
-  std::array<tidegate_buffer, kBurst> buffers_{};
+  std::array<ports::Frame, kBurst> frames_{};
   tidegate_worker worker_;
 };
 

@@ -3,6 +3,8 @@
 namespace tidegate::bump {
 namespace {
 
+using ports::Port;
+
 constexpr Duration kLookGap = 100ms;
 constexpr std::uint64_t kSamplesToJudge = 50;
 

@@ -6,14 +6,13 @@
 #include <thread>
 
 #include "bump/forwarder.h"
-#include "bump/port.h"
 
 namespace tidegate::bump {
 
 // Looks at both ports ten times a second, on a thread of its own. Any thread may read what it has found.
 class PortWatch {
  public:
-  PortWatch(Port& outside, Port& members, const std::deque<Forwarder>& forwarders);
+  PortWatch(ports::Port& outside, ports::Port& members, const std::deque<Forwarder>& forwarders);
 
   // Each is a sentence that lasts for ever, or null if all is well.
   [[nodiscard]] const char* dead_link() const { return dead_link_; }
@@ -28,8 +27,8 @@ class PortWatch {
   void look();
   void judge_samples();
 
-  Port& outside_;
-  Port& members_;
+  ports::Port& outside_;
+  ports::Port& members_;
   const std::deque<Forwarder>& forwarders_;
   std::uint64_t paying_ = 0;  // As last judged.
   std::uint64_t reversed_ = 0;

@@ -3,14 +3,13 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
-#include <array>
 #include <deque>
 #include <thread>
 #include <vector>
 
 #include "base/status.h"
-#include "bump/dpdk.h"
 #include "bump/forwarder.h"
+#include "bump/port_pair.h"
 #include "bump/port_watch.h"
 #include "daemon/process.h"
 #include "net/clock.h"
@@ -21,28 +20,13 @@ namespace {
 // For so long, a port may have taken frames after its link was lost. Linux can be a second late to say so.
 constexpr Duration kUnseenLinkLoss = 1200ms;
 
-using Ports = std::array<std::unique_ptr<Port>, 2>;  // The outside's, and the members'.
-
-absl::StatusOr<Ports> open_ports(const RegionFile::Server& entry) {
-  const std::array spellings = {entry.wire.outside, entry.wire.members};
-  constexpr std::array kNames = {"the port `outside`", "the port `members`"};
-  TIDEGATE_TRY(start_dpdk(spellings, entry.threads * Forwarder::kBuffers, entry.wire.cores));
-  Ports ports;
-  for (std::size_t i = 0; i < ports.size(); ++i) {
-    absl::StatusOr<std::unique_ptr<Port>> port = Port::open(spellings[i]);
-    if (!port.ok()) return in_context(kNames[i], port.status());
-    ports[i] = *std::move(port);
-  }
-  std::vector<rte_mempool*> pools(entry.threads);
-  for (std::size_t i = 0; i < pools.size(); ++i) {
-    TIDEGATE_ASSIGN(pools[i],
-                    make_buffers(fmt::format("frames{}", i), Forwarder::kBuffers, ports[0]->socket()));
-  }
-  for (std::size_t i = 0; i < ports.size(); ++i) {
-    if (const absl::Status status = ports[i]->start(pools); !status.ok())
-      return in_context(kNames[i], status);
-  }
-  return ports;
+// So do the threads that this one starts.
+absl::Status keep_off(std::span<const unsigned> busy_cores) {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) != 0) return errno_status("cannot list the cores");
+  for (const unsigned core : busy_cores) CPU_CLR(core, &cores);
+  if (sched_setaffinity(0, sizeof cores, &cores) == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError("cores: leave one for the server's other threads");
 }
 
 absl::Status pin(std::jthread& thread, unsigned core) {
@@ -87,17 +71,19 @@ absl::Status run(const RegionFile& file, NodeId self) {
   ServerHost host(self, {.workers = entry.threads});
   Process& process = outliving.emplace(host.loop(), self, nullptr);
   if (!process.wait_for_own_names({&entry.control, &entry.health})) return absl::OkStatus();
-  TIDEGATE_ASSIGN(const Ports ports, open_ports(entry));
+  TIDEGATE_TRY(keep_off(entry.wire.cores));
+  PortPair ports;
+  TIDEGATE_TRY(ports.open({entry.wire.outside, entry.wire.members}, entry.threads, Forwarder::kMostFrames));
   TIDEGATE_TRY(host.start(resolved, nullptr));
 
   std::deque<Forwarder> forwarders;
   std::vector<std::jthread> threads;
   for (std::uint32_t queue = 0; queue < entry.threads; ++queue) {
-    Forwarder& forwarder = forwarders.emplace_back(host, queue, *ports[0], *ports[1]);
+    Forwarder& forwarder = forwarders.emplace_back(host, queue, ports.outside(), ports.members());
     threads.emplace_back([&forwarder](const std::stop_token& stop) { forwarder.run(stop); });
     if (!entry.wire.cores.empty()) TIDEGATE_TRY(pin(threads.back(), entry.wire.cores[queue]));
   }
-  const PortWatch watch(*ports[0], *ports[1], forwarders);
+  const PortWatch watch(ports.outside(), ports.members(), forwarders);
   serve(process, host, watch);
   if (watch.has_lost_device()) return absl::FailedPreconditionError("a port's device is gone");
   TIDEGATE_TRY(host.node().failure());

@@ -1,18 +1,15 @@
-#include "bump/port.h"
+#include "bump/dpdk_port.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/core.h>
 #include <rte_dev.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 
 #include <algorithm>
+#include <array>
 #include <string_view>
 
 #include "base/status.h"
 #include "bump/dpdk.h"
 #include "bump/linux_device.h"
-#include "net/fd.h"
 
 namespace tidegate::bump {
 namespace {
@@ -22,26 +19,12 @@ constexpr std::uint16_t kJumboMtu = 9216;
 // Linux keeps a part of each buffer, and DPDK's header another.
 constexpr unsigned kLongestLinuxFrame = RTE_MBUF_DEFAULT_DATAROOM - 256;
 
-constexpr unsigned kMemifBuffer = 2048;
+using Mbufs = std::array<rte_mbuf*, DpdkPort::kLongestBurst>;
 
-// Empty if the port's spelling lacks it.
-std::string setting_in(const std::string& spelling, const std::string& name) {
-  const std::size_t found = spelling.find("," + name + "=");
-  if (found == std::string::npos) return "";
-  const std::size_t start = found + name.size() + 2;
-  return spelling.substr(start, spelling.find(',', start) - start);
-}
-
-// One that a crash has left would refuse the next start. A live one, of another type, refuses in other words.
-void remove_dead_socket(const std::string& path) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  path.copy(address.sun_path, sizeof address.sun_path - 1);
-  const Fd probe(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  if (std::error_code ignored;
-      std::filesystem::is_socket(path, ignored) &&
-      connect(probe.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 &&
-      errno == ECONNREFUSED)
-    std::filesystem::remove(path, ignored);
+Mbufs mbufs_of(std::span<const ports::Frame> frames) {
+  Mbufs mbufs;
+  for (std::size_t i = 0; i < frames.size(); ++i) mbufs[i] = static_cast<rte_mbuf*>(frames[i].handle);
+  return mbufs;
 }
 
 rte_eth_conf settings_for(const rte_eth_dev_info& facts) {
@@ -60,19 +43,12 @@ rte_eth_conf settings_for(const rte_eth_dev_info& facts) {
 
 }  // namespace
 
-absl::StatusOr<std::unique_ptr<Port>> Port::open(const std::string& spelling) {
-  const std::optional<std::string> card = pci_address_of(spelling);
-  const std::string name = card.value_or(spelling.substr(0, spelling.find(',')));
-  unsigned longest_frame = UINT16_MAX;
-  if (name.starts_with("net_memif")) {
-    // DPDK 22.11 garbles the frames after one that spans two of the ring's buffers.
-    if (!absl::SimpleAtoi(setting_in(spelling, "bsize"), &longest_frame)) longest_frame = kMemifBuffer;
-    if (setting_in(spelling, "role") == "server" && setting_in(spelling, "socket-abstract") == "no")
-      remove_dead_socket(setting_in(spelling, "socket"));
-  }
-  if (std::uint16_t id = 0;
-      (card || rte_dev_probe(spelling.c_str()) == 0) && rte_eth_dev_get_port_by_name(name.c_str(), &id) == 0)
-    return std::unique_ptr<Port>(new Port(id, longest_frame));
+absl::StatusOr<std::unique_ptr<DpdkPort>> DpdkPort::open(const ports::Spelling& spelling) {
+  const std::optional<std::string> card = pci_address_of(spelling.text);
+  const std::string name = card.value_or(spelling.name);
+  if (std::uint16_t id = 0; (card || rte_dev_probe(spelling.text.c_str()) == 0) &&
+                            rte_eth_dev_get_port_by_name(name.c_str(), &id) == 0)
+    return std::unique_ptr<DpdkPort>(new DpdkPort(id));
   if (card) {
     return absl::FailedPreconditionError(fmt::format(
         "DPDK has no card at {0}. Install its driver, and run `dpdk-devbind.py -b vfio-pci {0}`", name));
@@ -80,15 +56,15 @@ absl::StatusOr<std::unique_ptr<Port>> Port::open(const std::string& spelling) {
   return absl::FailedPreconditionError(fmt::format(
       "DPDK cannot open \"{}\". Give a PCI address, or a virtual device whose driver is installed, "
       "such as \"net_af_xdp0,iface=eth0\" or \"net_memif0,role=server\"",
-      spelling));
+      spelling.text));
 }
 
-Port::~Port() {
+DpdkPort::~DpdkPort() {
   rte_eth_dev_stop(id_);
   rte_eth_dev_close(id_);
 }
 
-absl::Status Port::start(std::span<rte_mempool* const> pools) {
+absl::Status DpdkPort::start(std::span<rte_mempool* const> pools) {
   rte_eth_dev_info facts{};
   TIDEGATE_TRY(dpdk_status(rte_eth_dev_info_get(id_, &facts), "cannot query it"));
   const auto queues = static_cast<std::uint16_t>(pools.size());
@@ -104,7 +80,7 @@ absl::Status Port::start(std::span<rte_mempool* const> pools) {
   }
 
   const rte_eth_conf settings = settings_for(facts);
-  sends_chains_ = settings.txmode.offloads != 0;
+  if (settings.txmode.offloads == 0) longest_frame_ = RTE_MBUF_DEFAULT_DATAROOM;
   TIDEGATE_TRY(dpdk_status(rte_eth_dev_configure(id_, queues, queues, &settings), "cannot configure it"));
   std::uint16_t in_length = kQueueLength;
   std::uint16_t out_length = kQueueLength;
@@ -122,7 +98,29 @@ absl::Status Port::start(std::span<rte_mempool* const> pools) {
   return dpdk_status(result == -ENOTSUP ? 0 : result, "cannot make it take other machines' frames");
 }
 
-Port::Link Port::check_link() {
+std::size_t DpdkPort::receive(std::size_t queue, std::span<ports::Frame> frames) {
+  Mbufs mbufs;
+  const std::size_t count = rte_eth_rx_burst(id_, queue, mbufs.data(), frames.size());
+  for (std::size_t i = 0; i < count; ++i) {
+    frames[i].bytes = rte_pktmbuf_mtod(mbufs[i], void*);
+    frames[i].size = mbufs[i]->pkt_len;
+    frames[i].handle = mbufs[i];
+    rte_prefetch0(frames[i].bytes);
+  }
+  return count;
+}
+
+// A driver may take frames that it cannot send, and they would be billed.
+std::size_t DpdkPort::send(std::size_t queue, std::span<const ports::Frame> frames) {
+  if (link_.load(std::memory_order_relaxed) != Link::kUp) return 0;
+  return rte_eth_tx_burst(id_, queue, mbufs_of(frames).data(), frames.size());
+}
+
+void DpdkPort::free(std::size_t /*queue*/, std::span<const ports::Frame> frames) {
+  rte_pktmbuf_free_bulk(mbufs_of(frames).data(), frames.size());
+}
+
+DpdkPort::Link DpdkPort::check_link() {
   if (linux_index_ == 0) {
     rte_eth_link link{};
     const bool is_up = rte_eth_link_get_nowait(id_, &link) == 0 && link.link_status == RTE_ETH_LINK_UP;
@@ -134,7 +132,7 @@ Port::Link Port::check_link() {
   return link_ = link->is_up ? Link::kUp : Link::kDown;
 }
 
-std::uint64_t Port::overflowed() const {
+std::uint64_t DpdkPort::overflowed() const {
   rte_eth_stats counts{};
   return rte_eth_stats_get(id_, &counts) == 0 ? counts.imissed : 0;
 }
