@@ -135,19 +135,26 @@ void LanePolicer::note_wait(Instant now, Overflows overflowed, Duration waited) 
   for (const CapId cap : overflowed) notes_[cap].queued_until.set(now + waited);
 }
 
-// Caps that share a place in `bytes` only make a call shorter.
+// Caps that share a place in `bytes` only make a call shorter. Reading a cap's terms misses the cache, so
+// that waits until the cap comes up again, unless they may name another.
 std::size_t LanePolicer::fit_in_one_call(std::span<const Charge> charges) const {
   if (charges.size() <= 1) return charges.size();
   std::array<std::uint32_t, 1021> bytes{};
   const float part = lanes_.call_part();
+  const bool has_ceilings = lanes_.has_had_ceilings();
   for (std::size_t i = 0; i < charges.size(); ++i) {
-    for (const Stop& stop : route_of(charges[i])) {
-      if (stop.is(LaneTerms::kShadow | LaneTerms::kUncapped)) continue;
-      std::uint32_t& sum = bytes[stop.cap % bytes.size()];
+    bool fits = true;
+    const auto add = [&](CapId cap, std::size_t) {
+      std::uint32_t& sum = bytes[cap % bytes.size()];
       const bool is_first = i == 0 || sum == 0;
       sum += charges[i].length;
-      if (!is_first && static_cast<float>(sum) > part * lanes_.cap_bytes(stop.cap)) return i;
-    }
+      if (!is_first && static_cast<float>(sum) > part * lanes_.cap_bytes(cap))
+        fits &= Stop::at(cap, lanes_.terms(cap)).is(LaneTerms::kShadow | LaneTerms::kUncapped);
+      return has_ceilings ? lanes_.terms(cap).parent.get() : kNoGroup;
+    };
+    walk_chain(charges[i].source, Direction::kEgress, add);
+    walk_chain(charges[i].destination, Direction::kIngress, add);
+    if (!fits) return i;
   }
   return charges.size();
 }

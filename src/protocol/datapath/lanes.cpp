@@ -221,6 +221,7 @@ void Lanes::set_limits(Instant now, GroupId group, const GroupLimits& before) {
         (was & ~LaneTerms::kFromLimits) | (lingers ? LaneTerms::kUncapped : flags_of(limits, direction));
     const GroupId parent = lingers ? terms.parent.get() : limits.parent;
     if (flags != was || parent != terms.parent.get()) {
+      if (parent != kNoGroup) has_had_ceilings_.update(true);
       terms.flags.set(flags);
       terms.parent.set(parent);
       buckets_.recall(cap);

@@ -49,6 +49,9 @@ class Lanes {
   // The part of a cap's second that one worker may have inside one system call.
   [[nodiscard]] float call_part() const { return call_part_.get(); }
 
+  // Until then, no terms have a parent.
+  [[nodiscard]] bool has_had_ceilings() const { return has_had_ceilings_.get(); }
+
   // ---- The control thread
 
   [[nodiscard]] Buckets& buckets() { return buckets_; }
@@ -133,6 +136,7 @@ class Lanes {
   OnLimits on_limits_;
   Published<float> even_part_;
   Published<float> call_part_;
+  Published<bool> has_had_ceilings_;
   Buckets buckets_;
   CapArray<LaneTerms> terms_;  // Those of an ordinary cap take no memory until it has had a lane.
   CapArray<Published<float>> cap_bytes_;
