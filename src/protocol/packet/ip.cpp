@@ -87,13 +87,13 @@ PacketFault check_length(Bytes ip, std::size_t length) {
   return ip.size() > padded ? PacketFault::kTrailingData : PacketFault::kNone;
 }
 
-PacketFault parse_ipv4(Bytes ip, PacketHeader& header, Scope network) {
+[[gnu::flatten]] PacketFault parse_ipv4(Bytes ip, PacketHeader& header, Scope network) {
   const PacketFault fault = parse_fixed_ipv4(ip, header, network);
   if (fault == PacketFault::kNone) header.tcp_flow = ipv4_flow(ip);
   return fault;
 }
 
-PacketFault parse_ipv6(Bytes ip, PacketHeader& header, Scope network) {
+[[gnu::flatten]] PacketFault parse_ipv6(Bytes ip, PacketHeader& header, Scope network) {
   const PacketFault fault = parse_fixed_ipv6(ip, header, network);
   if (fault == PacketFault::kNone) header.tcp_flow = ipv6_flow(ip);
   return fault;

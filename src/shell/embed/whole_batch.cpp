@@ -110,13 +110,13 @@ class WholeBatch {
     if (plane_.send(plane_.context, &buffer, 1) == 0) plane_.free(plane_.context, &buffer, 1);
   }
 
-  void carry_out(tidegate_buffer buffer, const Charge& charge, Decision decision) {
+  // A buffer is marked after it has been copied, as a copy would wait for a change of one byte.
+  void carry_out(const tidegate_buffer& buffer, const Charge& charge, Decision decision) {
     if (decision.verdict == Verdict::kHold)
       return handle_.held->keep(decision.ticket, {buffer, charge, format_}, plane_);
-    buffer.marked = decision.verdict == Verdict::kMark;
-    if (buffer.marked) mark_ip_congestion(ip_in(bytes_of(buffer)));
+    if (decision.verdict == Verdict::kMark) mark_ip_congestion(ip_in(bytes_of(buffer)));
     if (passes(decision.verdict)) {
-      leaving_.push_back(buffer);
+      leaving_.emplace_back(buffer).marked = decision.verdict == Verdict::kMark;
       charges_.push_back(charge);
     } else {
       dropped_.push_back(buffer);
