@@ -238,10 +238,8 @@ inline void mark_congestion(Packet& packet, const Frame& frame) {
   }
 }
 
-// Whether no router forwards a packet to this address: a broadcast, or the link's own unicast or multicast.
 [[nodiscard]] inline bool stays_on_link(const Address& address) {
-  if (address.family == Family::kIpv4) return address.low == 0xffff'ffff || address.low >> 8U == 0xe0'0000;
-  return address.high >> 54U == 0xfe80U >> 6U || (address.high >> 48U & 0xff0fU) == 0xff02;
+  return PacketHeader{.destination = address}.stays_on_link();
 }
 
 [[nodiscard]] inline bool is_multicast(const Address& address) {
