@@ -80,3 +80,8 @@ The harness counts packets and bytes for each row, server, verdict and step, in 
 - Added delay is the time for which the policer held a packet. The packets of one count are all taken to have waited as long as the first.
 - A packet is judged at the time when it was really offered, and the line `Harness` says how late that was. One that is 250 ms late is skipped. If over 0.1% are, the run is invalid.
 - Thin traffic passes through a server's control thread. If only the floor is missed, and such a thread waited for a core for three quarters of a second, the run is invalid.
+
+## 4 Tbps again
+
+The question, which one machine cannot answer, as it carries 200 Gbps: with enough hosts that no packet is made late, does the
+whole region keep every promise at 4 Tbps, and fall short by 0.3% at most? Thirty hosts were too few, so this takes 48.
