@@ -171,7 +171,7 @@ void run(const json& plan) {
   };
   while (!are_up()) {
   }
-  std::cout << "ready" << std::endl;
+  std::cout << "ready\n" << std::flush;
   std::int64_t start_ns = 0;
   check(static_cast<bool>(std::cin >> start_ns), "it is told when to start");
   const Clock::time_point start{std::chrono::nanoseconds(start_ns)};
@@ -192,7 +192,7 @@ void run(const json& plan) {
       }
     }
   }
-  std::cout << json(tallies) << std::endl;
+  std::cout << json(tallies) << '\n' << std::flush;
 }
 
 }  // namespace

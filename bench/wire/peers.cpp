@@ -103,6 +103,7 @@ void forward_on_own_ports(const std::vector<std::string>& words) {
   check(pair.open({words[0], words[1]}, words.size() - 3, 0).ok(), "the ports open");
   const std::array ends = {&pair.outside(), &pair.members()};
   std::vector<std::jthread> threads;
+  threads.reserve(words.size());
   for (std::size_t queue = 0; queue < words.size() - 3; ++queue) {
     threads.emplace_back([&, queue] {
       settle_on(std::stoul(words[3 + queue]));

@@ -64,7 +64,8 @@ def seconds_of(each_ms: list[int], span_ms: int = 1000) -> list[int]:
 class Load:
     """The hosts of one wire. See Side in bench/wire/load.cpp."""
 
-    def __init__(self, cleanup: contextlib.ExitStack, sides: list[dict], ms: int, other_cores: list[int]) -> None:
+    def __init__(self, cleanup: contextlib.ExitStack, sides: list[dict], ms: int,
+                 other_cores: list[int]) -> None:
         self.process = cleanup.enter_context(running(
             *on(other_cores), PROGRAMS / "wire_load", json.dumps({"sides": sides, "ms": ms}),
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
@@ -112,7 +113,7 @@ class Region:
             if any(node.poll() is not None for node in self.nodes.values()):
                 sys.exit((self.folder / "log").read_text())
             time.sleep(0.2)
-        self.ask("import", self.folder / "crowd.csv")
+        self.ask("import", self.folder / "crowd.csv", "--wait", "--wait-timeout", 120)
 
     def command(self, verb: str, name: str) -> list:
         return [*on(self.other_cores), PROGRAMS / "tidegate", verb,
@@ -124,7 +125,9 @@ class Region:
             self.nodes[name] = self.cleanup.enter_context(running(*self.command(verb, name), stderr=self.log))
 
     def ask(self, *words: object, check: bool = True) -> str:
-        return subprocess.run([*on(self.other_cores), PROGRAMS / "tidegate", *map(str, words),
+        done = subprocess.run([*on(self.other_cores), PROGRAMS / "tidegate", *map(str, words),
                                "--endpoint", ",".join(f"http://{admin}" for admin in self.admins),
-                               "--token-file", self.folder / "tokens"],
-                              check=check, capture_output=True, text=True).stdout
+                               "--token-file", self.folder / "tokens"], capture_output=True, text=True)
+        if check and done.returncode != 0:
+            sys.exit(done.stderr)
+        return done.stdout

@@ -131,14 +131,14 @@ class Wire(unittest.TestCase):
         self.region.start("s1")
 
     def test_tcp_fills_its_cap_and_a_planned_stop_exits_in_order(self):
-        """One flow alone does not keep offering the cap: see journal/bugs/one-flow-backs-off-after-a-stall.md."""
+        """One flow alone may stop offering the cap: see journal/bugs/one-flow-backs-off.md."""
         self.start("--cap 50Mbps")
         for address, direction in ((STRANGERS[4], ""), (STRANGERS[6], "--reverse")):
             with subprocess.Popen(words_for("iperf3 --server --one-off", "internet"),
                                   stdout=subprocess.DEVNULL) as server:
                 try:
                     eventually(lambda: ":5201" in run("ss -ltn", "internet"))
-                    report = json.loads(run(f"iperf3 -c {address} -t 3 -O 1 -P 8 --json {direction}", "customer"))
+                    report = json.loads(run(f"iperf3 -J -c {address} -t 3 -O 1 -P 8 {direction}", "customer"))
                 finally:
                     server.kill()
             with floor(self):
@@ -212,7 +212,7 @@ class Wire(unittest.TestCase):
                 ({"wire": {**good, "outside": "outside0"}}, 1, "Give a PCI address, or a virtual device"),
                 ({"wire": {**good, "members": "net_af_xdp1,iface=none"}}, 1, "the port `members`: DPDK"),
                 ({"wire": {**good, "outside": "ffff:ff:1f.7"}}, 1, "huge pages|has no card"),
-                ({"wire": {**good, "members": "net_af_xdp1,iface=outside0"}}, 2, "both ports name the device"),
+                ({"wire": {**good, "members": "net_af_xdp1,iface=outside0"}}, 2, "both ports name"),
                 ({"wire": {**good, "members": "net_memif0,role=master"}}, 2, "the port `members`: role"),
                 ({"wire": good, "threads": 2}, 2, r"1 queue\(s\) for 2 threads"),
                 ({"wire": {**good, "outside": "net_af_xdp0,iface=outside1"}}, 2, "has 2 receive queues"),

@@ -54,6 +54,7 @@ void serve(Process& process, ServerHost& host, const PortWatch& watch) {
     told = reversal;
     host.drive();
     host.obey(process);
+    process.show_life(local_now());
   }
   host.count_unread_with(nullptr);
 }

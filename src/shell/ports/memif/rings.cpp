@@ -64,7 +64,7 @@ class ServerRings final : public Rings {
     if (filled == 0) return 0;
     std::size_t count = 0;
     if (filled > in_.size()) {
-      for (Index i = 0; i < in_.size(); ++i) in_[i].flags = 0;
+      for (std::size_t i = 0; i < in_.size(); ++i) in_[i].flags = 0;
       overflowed_ += filled;
       read_ = head;
     }
