@@ -648,6 +648,9 @@ The author of [late-nodes](late-nodes.md) made these changes.
 ones, one cap over two servers and two threads, each flow's order, and ECN marks in both families. It adds the bill. It no longer has
 a relay share the cap. A second reader noticed that the marks had been left out at first.
 
+`test_tcp_fills_its_cap_*` has eight flows in place of one, with the same floor, ceiling and time. The floor is promised to traffic that keeps
+offering the cap, and [one flow did not](bugs/one-flow-backs-off.md) in one run of eight.
+
 ## For a full machine
 
 | test | what has changed | why |

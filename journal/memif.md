@@ -1,0 +1,1 @@
+# A `memif` of its own
