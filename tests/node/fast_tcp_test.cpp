@@ -136,6 +136,20 @@ TEST_F(FastTcp, OneWindowAsksForALargerSliceBeforeItWaitsAndKeepsAskingThroughPa
   EXPECT_EQ(report().rate, 0);
 }
 
+TEST_F(FastTcp, WhatPassedWithNoCapIsNoDemandOnceThereIsOne) {
+  const GroupLimits capped = server.gates().limits(group_of(kIn));
+  GroupLimits free = capped;
+  free.caps = {kUnlimited, kUnlimited};
+  server.gates().set_limits(server.now, group_of(kIn), free);
+  run(2s, std::vector(4, tcp(kOffloaded)));
+  server.gates().set_limits(server.now, group_of(kIn), capped);
+  run(2s, {});
+  for (int i = 0; i < 40; ++i) {
+    run(kStep, {tcp(kOffloaded / 2)});
+    ASSERT_LT(server.gates().find(kIn)->demand.rate(), kSliceBytes);
+  }
+}
+
 TEST_F(FastTcp, OneReleaseIsShortHoweverMuchRoomAStallHasLeft) {
   run(15ms, std::vector(2, tcp(kOffloaded)));
   server.now += 10ms;

@@ -170,6 +170,12 @@ class LaneRules {
     const std::int64_t slot = core_.report_slot();
     if (slot == notes.reported_slot) return;
     const std::uint64_t spent = core_.spent(stop);
+    // After so long, more than a few credits can only have passed while there was no cap. As a report, that
+    // would look like a flood, and cost TCP its queue.
+    constexpr auto kFewCredits = static_cast<std::uint64_t>(tuning::kCreditParts * tuning::kDrawBytes);
+    if (is_tcp && spent - notes.reported_spent > kFewCredits &&
+        slot > notes.reported_slot + kWindow / tuning::kLaneReport)
+      notes.reported_spent = spent;
     const std::int64_t bytes = static_cast<std::int64_t>(spent - notes.reported_spent) + notes.other_demand;
     if (stop.is(LaneTerms::kWatched) || stop.refuses || core_.bucket(stop).debt(now) > 0ns) {
       if (bytes <= 0 || bytes < stop.terms->report_bytes.get()) return;

@@ -1,0 +1,15 @@
+# uncapped-bytes-become-demand: a group that gets a cap looks flooded
+
+**Fixed for TCP.** Found in a trace of a real router, whose demand leapt to 18 times the cap early in a slow start.
+
+**Cause.** A core reports what it has spent since its last report. It makes none while a group has no cap, so its first one
+held all of those bytes. The lane then lost its queue or closed. `scripts/bench-tcp` lifts the cap between its cases, so
+this may be what [ended two slow starts](slow-start-outruns-its-slice.md) at 3 and 26%.
+
+**Fix.** A core that has not reported for a second leaves out what is more than a few credits. Four runs of eight flows at
+2 Gbps and 100 ms, on a busy machine, went from 100, 102, 79 and 98% to 101, 99, 95 and 91%, with no such leap.
+
+**What is left.** Only a TCP packet does so, since other traffic could redraw the simulator's schedules, which were not checked
+again. So its first report is still too high, as is any after less than a second with no cap. No test shows those.
+
+**Test.** `FastTcp.WhatPassedWithNoCap*`.
