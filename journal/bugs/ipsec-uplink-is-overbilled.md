@@ -18,3 +18,4 @@
 
 That time is now a gap: the hook that collects a member's debt finds ESP or an IPv6 routing header from the router's own address. The expected failure above requires the gap, and was run on Debian's 6.12 in an emulator. The routing header was not run.
 The stamp has no room for the inner length. ESP in UDP, and the fragments of ESP, look like a member's own packets after NAT, so they have no gap. By reading, a member's own ESP behind NAT marks a sound bill if it pays on the way out.
+At first a blocked member's fragments marked the bills too, though none was billed. The rows `ipsec_to_peer` and `srv6_to_peer` showed that, and the first was run again after the fix.

@@ -57,7 +57,9 @@ Step take_unpaid(Packet& packet, Frame& frame) {
   Address& address = frame.member(incoming_end());
   const bool keeps_own = shared().has_uplinks && slot_of(address) != kNoGroup;
   if (!keeps_own && !read_unpaid_address(packet, address)) return Step::kDrop;
-  if (has_grown && is_member(slot_of(address))) ++shared().billing_doubts;
+  if (const GroupId slot = has_grown ? slot_of(address) : kNoGroup;
+      is_member(slot) && is_cap_blocked(cap_id(slot, Direction::kEgress)) == 0)
+    ++shared().billing_doubts;
   prove_entrance(address, Stamp::on(packet));
   remove_stamps(packet);
   return Step::kCollect;
