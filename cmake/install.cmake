@@ -17,20 +17,21 @@ file(TOUCH ${CMAKE_BINARY_DIR}/install_manifest.txt)
 file(RELATIVE_PATH bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
 set_target_properties(tidegate-rehearsal-server PROPERTIES INSTALL_RPATH $ORIGIN/${bin_to_lib})
 install(TARGETS tidegate tidegate-check tidegate-rehearsal-server)
-install(PROGRAMS packaging/tidegate-bird packaging/tidegate-demo packaging/tidegate-socket-limits TYPE BIN)
+install(PROGRAMS packaging/tidegate-bird packaging/tidegate-frr packaging/tidegate-demo packaging/tidegate-socket-limits TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate PATTERN *.py EXCLUDE)
 install(PROGRAMS examples/send-vxlan.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service packaging/tidegate-barrier@.service
-  packaging/tidegate-attached@.service packaging/tidegate-bird@.service packaging/run-tidegate-bpf.mount DESTINATION lib/systemd/system)
+  packaging/tidegate-attached@.service packaging/tidegate-bird@.service packaging/tidegate-frr@.service
+  packaging/run-tidegate-bpf.mount DESTINATION lib/systemd/system)
 
 # The manual, and all that it links to, laid out as in the source tree. scripts/check-links finds what is missing.
 install(DIRECTORY docs TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 foreach(linked IN ITEMS
-    bench/README.md examples/bird/bird.conf examples/forwarder/forwarder.c include/tidegate/tidegate.h
+    bench/README.md examples/bird/bird.conf examples/frr/frr.conf examples/forwarder/forwarder.c include/tidegate/tidegate.h
     monitoring/alerts.yml monitoring/dashboard.json monitoring/prometheus.yml
     src/README.md src/checking/audit/README.md src/checking/sim/README.md src/operating/admin/openapi.json
     tests/promises/README.md)
