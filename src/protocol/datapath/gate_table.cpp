@@ -126,6 +126,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
   const Instant free_from =
       is_default ? now : gate.allowance.grant(now, ladder_, slice, std::max(since, state_since_));
   retune(now, gate);
+  if (lanes_ != nullptr) lanes_->note_slice(gate);
   return free_from;
 }
 
@@ -209,8 +210,9 @@ void GateTable::forfeit(Instant now) {
   keep_up(now);
   for (ShardState& shard : shards_) shard.default_slice = 0;
   for_each_gate([&](Gate& gate) {
-    gate.has_own_slice = gate.slice_is_all = false;
+    gate.slice_is_all = false;
     gate.allowance.replace(now, ladder_, 0, now);
+    if (std::exchange(gate.has_own_slice, false) && lanes_ != nullptr) lanes_->note_slice(gate);
     retune(now, gate);
   });
 }
@@ -219,8 +221,9 @@ void GateTable::forfeit_lapsed(Instant now, ShardId shard) {
   keep_up(now);
   if (now < ladder_.short_lease_until) return;
   for (const auto& gate : shards_[shard].gates) {
-    if (gate->has_own_slice && gate->allowance.slice() > ladder_.grace_share)
-      gate->allowance.replace(now, ladder_, ladder_.grace_share, now);
+    if (!gate->has_own_slice || gate->allowance.slice() <= ladder_.grace_share) continue;
+    gate->allowance.replace(now, ladder_, ladder_.grace_share, now);
+    if (lanes_ != nullptr) lanes_->note_slice(*gate);
   }
 }
 

@@ -140,6 +140,7 @@ void EarlierMemory::fence() {
   // The program in a driver does not look at that, and now leaves every packet to the others.
   maps.memory->bulletin.serves_until.set(kLongAgo);
   maps.memory->bulletin.open_from = kNever;
+  maps.memory->bulletin.standing_policy.set(OutagePolicy::kStop);
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 

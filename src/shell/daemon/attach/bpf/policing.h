@@ -3,6 +3,7 @@
 #include "daemon/attach/bpf/core_policer.h"
 #include "daemon/attach/bpf/detour.h"
 #include "daemon/attach/bpf/look_up.h"
+#include "daemon/attach/bpf/orphan.h"
 #include "daemon/attach/bpf/pause.h"
 #include "datapath/exemptions.h"
 
@@ -137,6 +138,10 @@ Outcome try_credit(CoreMemory& core, const Frame& frame, Direction direction, Gr
       shared().overtaken_at.update(tick());
     core.unpoliced_packets.add(1);
     return {.verdict = Verdict::kForward, .may_draw = may_draw, .cap = cap};
+  }
+  if (slot != kUnknownSlot && is_orphan(clock)) {
+    if (passes_orphan(cap, frame.header.length) != 0) return {.verdict = Verdict::kForward, .cap = cap};
+    return {.verdict = clock.since_turn < kOrphansShareAfter ? Verdict::kHold : Verdict::kDrop, .cap = cap};
   }
   if (slot == kUnknownSlot || (slot == kNoGroup && !is_current)) return {};
   if (slot == kNoGroup) {
