@@ -23,6 +23,11 @@ std::vector<std::string_view> waived_by(OutagePolicy policy) {
         "the strict and loose caps: each server that is cut off may add its even share of the caps that it "
         "last heard of");
   }
+  if (policy == OutagePolicy::kKeepSlices) {
+    waived.emplace_back(
+        "the strict and loose caps: a cap may be passed twice over if all servers lose their leases "
+        "together, and once more for each further set of servers that lose theirs");
+  }
   return waived;
 }
 
@@ -40,7 +45,7 @@ absl::Status set_policy(const NodeLink& link, const Request& request, const Repl
       kOutagePolicies, [&body](OutagePolicy each) { return body == Json{{"policy", to_string(each)}}; });
   if (policy == kOutagePolicies.end()) {
     return absl::InvalidArgumentError(
-        "policy: must be stop, pass-uncapped or even-shares, and the body's only field");
+        "policy: must be stop, pass-uncapped, even-shares or keep-slices, and the body's only field");
   }
   TIDEGATE_ASSIGN(wire::Command command, command_for(request));
   command.set_outage_policy(static_cast<std::uint32_t>(*policy));

@@ -366,6 +366,12 @@ void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitte
                                                     "and the region is at {}; finish the upgrade first",
                                                     kPassingStates.since, region().level)));
   }
+  if (!has(region().level, kKeptSlices) &&
+      outage_policy_from_wire(command.outage_policy()) == OutagePolicy::kKeepSlices) {
+    return done(now, absl::AbortedError(fmt::format(
+                         "keep-slices needs level {}, and the region is at {}; finish the upgrade first",
+                         kKeptSlices.since, region().level)));
+  }
   if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add())) {
     if (now < parts_->housekeeper.time_due()) {
       parts_->untimed_changes.emplace_back(std::move(command), std::move(done), std::move(called_off));

@@ -104,7 +104,8 @@ void ServerNode::tick(Instant now) {
   if (parts.options.estate != nullptr) parts.options.estate->is_ready = ready(now);
   if (parts.threaded && !parts.in_doubt) serve_workers(now);
   parts.open_rested_slots(now);
-  if (now >= parts.lease_deadline()) {
+  const bool has_beaten = now >= parts.lease_deadline();
+  if (has_beaten) {
     parts.redo_recorded_changes(now);
     parts.lease.set_prepared_version(parts.feed.prepared_version());
     parts.lease.set_disk_fails(!parts.can_store || parts.witness.is_disk_broken(now));
@@ -119,6 +120,10 @@ void ServerNode::tick(Instant now) {
   if (now >= parts.feed.next_deadline()) {
     parts.feed.tick(now);
     parts.apply_config(now);
+  }
+  if (has_beaten || now >= parts.store.next_deadline()) {
+    parts.store.tick(now, parts.feed, parts.owns_disk && now < parts.current_until());
+    if (parts.applied_version == 0 && parts.feed.loaded()) parts.apply_config(now);
   }
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
   parts.post_bulletin(now);
@@ -135,8 +140,8 @@ Instant ServerNode::next_deadline() const {
   const Parts& parts = *parts_;
   const Instant packets =
       parts.in_doubt ? kNever : std::min(parts.policer.next_deadline(), parts.coordinator.next_deadline());
-  return std::min(
-      {parts.lease_deadline(), parts.feed.next_deadline(), parts.slices.next_deadline(), packets});
+  return std::min({parts.lease_deadline(), parts.feed.next_deadline(), parts.store.next_deadline(),
+                   parts.slices.next_deadline(), packets});
 }
 
 Worker& ServerNode::worker(std::size_t index) { return parts_->coordinator.worker(index); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/feed/feed_client.h"
+#include "config/feed/table_store.h"
 #include "consensus/old_disks/witness.h"
 #include "lease/server/client.h"
 #include "lease/timing.h"
@@ -30,7 +31,8 @@ class ServerNode::Parts {
       : options(std::move(given)),
         outbox(given_outbox),
         id(options.id),
-        feed(options.id, options.seeds, options.seed, outbox, options.offload, options.offload_urgently,
+        store(id, options.seed, options.disk, outbox, [this] { lease.record_changes_anew(); }),
+        feed(options.id, options.seeds, options.seed, store, options.offload, options.offload_urgently,
              [this](Instant at) { apply_limits(at); }),
         witness(options.seed, options.disk, outbox),
         lease(now, options.id, options.seed, options.disk, outbox),
@@ -49,6 +51,7 @@ class ServerNode::Parts {
     if (options.estate != nullptr) policer.gates().keep_debts_in(options.estate->debts);
     feed.add_to_copies(std::bind_front(&Parts::lend_withheld, this));
     start_lease(now);
+    if (lease.is_record_whole()) store.recall(read_notes(), now + lease::kServerStartWait);
   }
 
   void start_lease(Instant now) {
@@ -85,10 +88,13 @@ class ServerNode::Parts {
     resume(read_notes());
   }
 
-  [[nodiscard]] std::string write_notes(std::uint64_t version) const {
+  [[nodiscard]] std::string write_notes(std::uint64_t version) {
     wire::RestartNotes notes = note_withheld();
     notes.set_region(filter.region());
-    *notes.mutable_deltas() = feed.last_deltas(version, kRecordedDeltaBytes, version_before);
+    *notes.mutable_deltas() =
+        feed.last_deltas(version, kRecordedDeltaBytes,
+                         std::min(version_before, store.needs_changes_after().value_or(version_before)));
+    store.complete(notes);
     return notes.SerializeAsString();
   }
 
@@ -226,6 +232,7 @@ class ServerNode::Parts {
     if (!feed.start_over()) return;
     if (threaded) coordinator.land(now);
     filter.forget_table();
+    store.forget();
     applied_version = 0;
     note_standing(now);
     lease.start_over(now);
@@ -278,6 +285,10 @@ class ServerNode::Parts {
     Bulletin& bulletin = coordinator.bulletin();
     bulletin.serves_until.update(feed.is_provisional() ? kLongAgo : serves_until);
     bulletin.uncapped_until.update(terms.uncapped_until);
+    const bool may_follow = lease.is_active() && !feed.is_provisional() && !lease.awaits_first_table() &&
+                            unleased != LeaseState::kStopped;
+    if (may_follow) bulletin.even_part.update(Bulletin::kWholePart / feed.region().servers.size());
+    bulletin.standing_policy.update(may_follow ? lease.policy().allowed() : OutagePolicy::kStop);
     // In this order, so that a worker never takes the server to be open when neither LeaseTerms says so.
     if (terms.open_from != bulletin.open_from.load()) {
       bulletin.open_until = kLongAgo;
@@ -300,6 +311,7 @@ class ServerNode::Parts {
   ServerOptions options;
   Outbox& outbox;
   NodeId id;
+  TableStore store;
   FeedClient feed;
   consensus::Witness witness;
   ServerFilter filter{witness.region()};

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 // full by then, so a file is set aside for each at the start.
 constexpr int kFilesPerRecord = 2;
 constexpr off_t kRoomBytes = 4096;
+constexpr std::size_t kLargestRecordMib = 2047;  // A table. Protocol Buffers reads no more.
 
 fs::path spare_of(fs::path record) { return record += ".new"; }
 fs::path room_of(fs::path record, int write) { return record += ".room" + std::to_string(write); }
@@ -110,7 +111,7 @@ class RecordFiles final : public ServerDisk {
   [[nodiscard]] fs::path path_of(const std::string& name) const { return directory_ / (name + ".record"); }
 
   [[nodiscard]] absl::StatusOr<std::string> load(const fs::path& path) const {
-    TIDEGATE_ASSIGN(const std::string bytes, read_small_file(path));
+    TIDEGATE_ASSIGN(const std::string bytes, read_small_file(path, kLargestRecordMib));
     // The last process may have died between renaming the file and syncing its name.
     if (!is_ours_.valid() || is_ours_.wait_for(0s) == std::future_status::ready)
       TIDEGATE_TRY(sync_directory(directory_));
