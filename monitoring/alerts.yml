@@ -112,6 +112,15 @@ groups:
           summary: "{{ $labels.instance }} cannot store usage, or its wall clock is far from the region's."
           runbook: docs/monitoring.md#tidegateusageatrisk
 
+      - alert: TidegateControlNetworkFailing
+        expr: count by (region, network) (tidegate_control_failing_paths > 0)
+        for: 30s
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $value }} node(s) cannot use the {{ $labels.network }} control network to reach some peer."
+          runbook: docs/monitoring.md#tidegatecontrolnetworkfailing
+
       # Whatever `tidegate status` names, and so also some of the above.
       - alert: TidegateRegionUnhealthy
         expr: max by (region) (tidegate_status_problems) > 0

@@ -19,6 +19,7 @@ class RunningCluster : public testing::Test {
                                 .next_hops = {sink.address()},
                                 .tolerated_dead = tolerated_dead,
                                 .zones = zones,
+                                .networks = networks,
                                 .program = TIDEGATE_PROGRAM});
     ASSERT_TRUE(started.ok()) << started.status();
     cluster = *std::move(started);
@@ -61,6 +62,7 @@ class RunningCluster : public testing::Test {
 
   std::optional<std::string> tolerated_dead;  // A fixture's constructor may set these.
   std::uint16_t zones = 0;
+  std::uint16_t networks = 1;
   ScratchDir scratch;
   ClusterLayout layout{scratch.path()};
   Sink sink;

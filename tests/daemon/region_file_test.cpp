@@ -39,6 +39,26 @@ TEST(RegionFile, FillsInTheDefaults) {
   EXPECT_EQ(file.server(server_id(1))->next_hop, "192.0.2.2:4789");
 }
 
+TEST(RegionFile, ControlTakesASecondAddress) {
+  json text = region_with(2);
+  for (json* const node : {&text["servers"][0], &text["allocators"][0]})
+    (*node)["control"] = {"192.0.2.9:1", "[::1]:2"};
+  EXPECT_EQ(parsed(text).servers[0].control, "192.0.2.9:1");
+  EXPECT_EQ(parsed(text).servers[0].second_control, Endpoint::parse("[::1]:2").value());
+  EXPECT_EQ(parsed(text).allocators[0].second_control, Endpoint::parse("[::1]:2").value());
+  text["servers"][0]["control"] = json::array({"192.0.2.9:1"});
+  EXPECT_EQ(parsed(text).servers[0].second_control, std::nullopt);
+  for (const char* const wrong :
+       {"[]", "7", R"(["[::1]:1", 2])", R"(["[::1]:1", "[::1]:1"])", R"(["[::1]:1", "host:2"])",
+        R"(["[::1]:1", "[::]:2"])", R"(["[::]:1", "[::1]:2"])", R"(["[::1]:1", "[::1]:0"])",
+        R"(["[::1]:1", "[::1]:2", "[::1]:3"])"}) {
+    text["servers"][0]["control"] = json::parse(wrong);
+    EXPECT_THAT(message_of(parse_region_file(text.dump(), "/").status()),
+                testing::HasSubstr("servers[0]: control: "))
+        << wrong;
+  }
+}
+
 TEST(RegionFile, AnAttachedServerHasDevicesInPlaceOfARelaysSettings) {
   json text = region_with(2);
   json& server = text["servers"][0];

@@ -79,6 +79,16 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{alertname="TidegateRegionUnhealthy"}', value: 1}]
 
+  - name: the idle control network fails
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_control_failing_paths{instance="s0",network="first"}', values: 0x40}
+      - {series: 'tidegate_control_failing_paths{instance="s0",network="second"}', values: 3x40}
+    promql_expr_test:
+      - expr: count by (alertname, network) (ALERTS{alertstate="firing",network!=""})
+        eval_time: 1m
+        exp_samples: [{labels: '{alertname="TidegateControlNetworkFailing",network="second"}', value: 1}]
+
   - name: one allocator has a full thread, and another only a busy one
     interval: 5s
     input_series:

@@ -130,8 +130,9 @@ class WithoutTcp : public TransportTest {
       EXPECT_EQ(bind(held.get(), any.data(), any.size()), 0);
       const Endpoint place = Endpoint::of_socket(held.get());
       if (absl::StatusOr<Fd> socket = bind_udp(place); socket.ok()) {
-        return std::make_unique<Transport>(loop, TransportOptions{self, place, key_of('k')}, receiver,
-                                           *std::move(socket), Fd(), Fd());
+        return std::make_unique<Transport>(
+            loop, TransportOptions{self, place, key_of('k')}, receiver,
+            Transport::Sockets{ControlSockets{.datagrams = *std::move(socket)}});
       }
     }
   }

@@ -22,6 +22,23 @@ class RoutesTest : public testing::Test {
   Routes routes;
 };
 
+TEST_F(RoutesTest, TakeASecondAddressOnlyFromTheProcessAtTheFirst) {
+  const auto second = [&] { return routes.find(now, node).value_or(Routes::Route{}).second; };
+  const Endpoint fourth = Endpoint::loopback(4);
+  routes.pair(node, in_file, third);
+  EXPECT_EQ(second(), third);
+  routes.list(node, in_roster);
+  EXPECT_FALSE(routes.hear_pair(now, node, in_file, third, /*came_on_first=*/true));
+  EXPECT_EQ(second(), std::nullopt);
+
+  EXPECT_TRUE(routes.hear_pair(now, node, in_roster, fourth, /*came_on_first=*/true));
+  routes.pair(node, in_roster, third);
+  EXPECT_FALSE(routes.hear_pair(now, node, in_roster, third, /*came_on_first=*/false));
+  EXPECT_EQ(second(), fourth);
+  EXPECT_TRUE(routes.hear_pair(now + 1min, node, in_roster, third, /*came_on_first=*/false));
+  EXPECT_EQ(second(), third);
+}
+
 TEST_F(RoutesTest, FollowANodeThatSpeaksFromTheFilesAddress) {
   EXPECT_EQ(targets(), std::vector{in_file});
   routes.list(node, in_roster);

@@ -12,7 +12,7 @@ namespace {
 TEST(SocketBell, RingsForEachDatagramWhileItsReaderDoesNotRun) {
   const Fd socket = bind_udp(Endpoint::loopback(0)).value();
   const Endpoint address = Endpoint::of_socket(socket.get());
-  SocketBell bell(socket);
+  SocketBell bell(std::array{socket.get()});
   if (!bell.rings()) GTEST_SKIP() << "this kernel refuses io_submit(2)";
   int read = 0;
   const auto empty_socket = [&] {
@@ -32,7 +32,7 @@ TEST(SocketBell, RingsForEachDatagramWhileItsReaderDoesNotRun) {
 TEST(SocketBell, KeepsNoPortBound) {
   Fd socket = bind_udp(Endpoint::loopback(0)).value();
   const Endpoint address = Endpoint::of_socket(socket.get());
-  const SocketBell bell(socket);
+  const SocketBell bell(std::array{socket.get()});
   socket = Fd();
   EXPECT_TRUE(bind_udp(address).ok());
 }

@@ -182,6 +182,9 @@ class AttachedRouter:
         self.lay_links()
         self.write_region(["lan0"])
         run(self.node_command("init", "a0"))
+        self.spawn_allocator()
+
+    def spawn_allocator(self) -> None:
         self.nodes["a0"] = subprocess.Popen(self.node_command("allocator", "a0"))
 
     @staticmethod

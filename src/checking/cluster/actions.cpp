@@ -59,13 +59,15 @@ absl::Status FaultRun::dispatch() {
       break;
     case FaultAction::kDegrade:
       for (const NodeId node : targets())
-        memory_.harness.faults.degrade(node, worse.delay, worse.jitter, worse.loss);
+        memory_.harness.faults_of(applied_.fault.network)
+            .degrade(node, worse.delay, worse.jitter, worse.loss);
       break;
     case FaultAction::kSlowDisk:
       for (const NodeId node : targets()) memory_.harness.node(node).disk_delay = worse.delay.count();
       break;
     case FaultAction::kHeal:
       memory_.harness.faults.heal();
+      for (LinkFaults& faults : memory_.harness.network_faults) faults.heal();
       for (Harness::Node& node : memory_.harness.nodes) node.disk_delay = 0;
       break;
   }
@@ -109,10 +111,11 @@ void FaultRun::resume() {
 }
 
 void FaultRun::cut(bool both_ways) {
+  LinkFaults& faults = memory_.harness.faults_of(applied_.fault.network);
   for (const NodeId near : targets()) {
     for (const NodeId far : applied_.fault.others) {
-      memory_.harness.faults.cut(near, far);
-      if (both_ways) memory_.harness.faults.cut(far, near);
+      faults.cut(near, far);
+      if (both_ways) faults.cut(far, near);
     }
   }
 }

@@ -157,7 +157,9 @@ absl::StatusOr<AppliedFault> LocalCluster::apply(const scenario::Fault& fault) {
 }
 
 scenario::FleetState LocalCluster::fleet_state() const {
-  scenario::FleetState fleet{.leader = leader(), .owner = claimant(&Gauges::owned_shards)};
+  scenario::FleetState fleet{.leader = leader(),
+                             .owner = claimant(&Gauges::owned_shards),
+                             .has_two_networks = memory_->networks > 1};
   for (const NodeId node : memory_->nodes()) {
     (node.role == Role::kServer ? fleet.servers : fleet.allocators).push_back(state(node));
   }

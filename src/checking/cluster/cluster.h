@@ -30,6 +30,7 @@ struct ClusterOptions {
   Rate min_cap{10'000'000};
   std::optional<std::string> tolerated_dead;  // K, or "zone". By default it follows from `servers`.
   std::uint16_t zones = 0;
+  std::uint16_t networks = 1;                        // With 2, each node has a second control port.
   std::filesystem::path program = "/proc/self/exe";  // The `tidegate` that keeps the nodes.
 };
 

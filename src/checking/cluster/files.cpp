@@ -21,17 +21,24 @@ using Json = nlohmann::ordered_json;
 
 constexpr const char* kLoopback = "127.0.0.1";
 
+absl::StatusOr<Json> reserve_control(const ClusterOptions& options, PortReservations& ports) {
+  TIDEGATE_ASSIGN(const std::string first, ports.reserve(kLoopback));
+  if (options.networks == 1) return Json(first);
+  TIDEGATE_ASSIGN(const std::string second, ports.reserve(kLoopback));
+  return Json::array({first, second});
+}
+
 absl::StatusOr<Json> describe_region(const ClusterOptions& options, PortReservations& ports) {
   Json region = {{"data_dir", ClusterLayout{}.disks()}, {"min_cap", to_string(options.min_cap)}};
   for (std::uint16_t i = 0; i < options.allocators; ++i) {
     Json node = {{"id", to_string(allocator_id(i))}};
-    TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
+    TIDEGATE_ASSIGN(node["control"], reserve_control(options, ports));
     TIDEGATE_ASSIGN(node["admin"], ports.reserve(kLoopback));
     region["allocators"].push_back(std::move(node));
   }
   for (std::uint16_t i = 0; i < options.servers; ++i) {
     Json node = {{"id", to_string(server_id(i))}};
-    TIDEGATE_ASSIGN(node["control"], ports.reserve(kLoopback));
+    TIDEGATE_ASSIGN(node["control"], reserve_control(options, ports));
     TIDEGATE_ASSIGN(node["data"], ports.reserve(options.data_ip));
     TIDEGATE_ASSIGN(node["health"], ports.reserve(kLoopback));
     node["threads"] = options.threads;
@@ -83,6 +90,7 @@ std::string encode_options(const ClusterOptions& options) {
                  {"data_ip", options.data_ip},
                  {"threads", options.threads},
                  {"zones", options.zones},
+                 {"networks", options.networks},
                  {"min_cap", options.min_cap.bits_per_second}};
   if (options.tolerated_dead) fields["tolerated_dead"] = *options.tolerated_dead;
   return fields.dump();
@@ -97,7 +105,8 @@ ClusterOptions decode_options(std::string_view text) {
                          .data_ip = fields.at("data_ip"),
                          .threads = fields.at("threads"),
                          .min_cap = {fields.at("min_cap")},
-                         .zones = fields.at("zones")};
+                         .zones = fields.at("zones"),
+                         .networks = fields.value<std::uint16_t>("networks", 1)};
   if (fields.contains("tolerated_dead")) options.tolerated_dead = fields["tolerated_dead"].get<std::string>();
   return options;
 }

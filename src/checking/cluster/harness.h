@@ -67,8 +67,14 @@ struct Harness {
   [[nodiscard]] Node& node(NodeId id) { return nodes.at(LinkFaults::position_of(id).value()); }
   [[nodiscard]] SharedGauges& gauges_of(NodeId id) { return node(id).gauges; }
 
+  // With 0, those of both networks.
+  [[nodiscard]] LinkFaults& faults_of(std::size_t network) {
+    return network == 0 ? faults : network_faults.at(network - 1);
+  }
+
   LinkFaults faults;
   std::array<Node, LinkFaults::kNodes> nodes;
+  std::array<LinkFaults, 2> network_faults;  // Only nodes with two networks look here.
 };
 static_assert(sizeof(LinkFaults) == 174'080 && sizeof(Harness::Node) == 192, "releases share this layout");
 
@@ -83,6 +89,13 @@ class InjectedFaults final : public Faults {
   [[nodiscard]] std::optional<Duration> cross(NodeId from, NodeId to,
                                               std::mt19937_64& random) const override {
     return harness_.faults.cross(from, to, random);
+  }
+  [[nodiscard]] bool is_cut_on(std::size_t network, NodeId from, NodeId to) const override {
+    return harness_.network_faults.at(network).is_cut(from, to);
+  }
+  [[nodiscard]] std::optional<Duration> cross_on(std::size_t network, NodeId from, NodeId to,
+                                                 std::mt19937_64& random) const override {
+    return harness_.network_faults.at(network).cross(from, to, random);
   }
   [[nodiscard]] Duration disk_delay(NodeId node) const override {
     return Duration{harness_.node(node).disk_delay};

@@ -46,6 +46,7 @@ struct ClusterMemory {
   pid_t keeper;
   std::uint16_t servers;
   std::uint16_t allocators;
+  std::uint16_t networks;
 
   [[nodiscard]] NodeProcess& process(NodeId node) {
     return processes.at(LinkFaults::position_of(node).value());

@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_join.h"
 #include "base/excerpt.h"
+#include "base/status.h"
 #include "scenario/words.h"
 
 namespace tidegate::scenario {
@@ -60,7 +61,26 @@ absl::StatusOr<Degradation> parse_degradation(std::string_view text) {
   return result;
 }
 
-absl::Status parse_value(std::string_view value, Fault& fault) {
+// Returns the other words.
+absl::StatusOr<std::string> take_network(std::string_view value, Fault& fault) {
+  std::string rest;
+  for (const std::string_view word : words(value)) {
+    const auto [key, digits] = split_setting(word);
+    if (key != "network") {
+      rest.append(word).append(" ");
+    } else if (digits == "1" || digits == "2") {
+      fault.network = digits.front() - '0';
+    } else {
+      return invalid("network must be 1 or 2, not {}", excerpt(digits));
+    }
+  }
+  return rest;
+}
+
+absl::Status parse_value(std::string value, Fault& fault) {
+  if (cuts_network(fault.action) || fault.action == FaultAction::kDegrade) {
+    TIDEGATE_ASSIGN(value, take_network(value, fault));
+  }
   if (cuts_network(fault.action)) {
     auto others = parse_node_list(value);
     if (!others.ok()) return others.status();
@@ -159,7 +179,7 @@ absl::StatusOr<Fault> parse_fault(std::string_view action, std::string_view targ
   if (fault.target.all && fault.action != FaultAction::kStart && fault.action != FaultAction::kResume) {
     return invalid("only start and resume take \"all\"");
   }
-  if (auto status = parse_value(value, fault); !status.ok()) return status;
+  if (auto status = parse_value(std::string(value), fault); !status.ok()) return status;
   return fault;
 }
 
@@ -183,6 +203,9 @@ std::string to_string(const NodeList& list) {
 }
 
 std::string value_text(const Fault& fault) {
+  if (fault.network != 0)
+    return fmt::format("{} network={}", value_text({fault.action, {}, fault.others, fault.degradation}),
+                       fault.network);
   if (fault.action == FaultAction::kSlowDisk)
     return fmt::format("delay_ms={}", to_millis(fault.degradation.delay));
   if (fault.action != FaultAction::kDegrade) return to_string(fault.others);
@@ -191,7 +214,7 @@ std::string value_text(const Fault& fault) {
 }
 
 Fault as_fault(const ResolvedFault& fault) {
-  return {fault.action, {.nodes = fault.target}, {.nodes = fault.others}, fault.degradation};
+  return {fault.action, {.nodes = fault.target}, {.nodes = fault.others}, fault.degradation, fault.network};
 }
 
 std::string to_string(const ResolvedFault& fault) {
@@ -203,7 +226,10 @@ std::string to_string(const ResolvedFault& fault) {
   return text;
 }
 
-absl::Status check_nodes_exist(const Fault& fault, std::size_t servers, std::size_t allocators) {
+absl::Status check_nodes_exist(const Fault& fault, std::size_t servers, std::size_t allocators,
+                               bool has_two_networks) {
+  if (fault.network != 0 && !has_two_networks)
+    return invalid("network= is for a region from `cluster up --networks 2`");
   for (const NodeList* list : {&fault.target, &fault.others}) {
     for (const NodeId id : list->nodes) {
       if (id.index >= (id.role == Role::kServer ? servers : allocators)) {
@@ -216,7 +242,9 @@ absl::Status check_nodes_exist(const Fault& fault, std::size_t servers, std::siz
 }
 
 absl::StatusOr<ResolvedFault> resolve(const Fault& fault, const FleetState& fleet) {
-  if (auto status = check_nodes_exist(fault, fleet.servers.size(), fleet.allocators.size()); !status.ok()) {
+  if (auto status =
+          check_nodes_exist(fault, fleet.servers.size(), fleet.allocators.size(), fleet.has_two_networks);
+      !status.ok()) {
     return status;
   }
   auto target = resolve_list(fault.target, fault.action, fleet);
@@ -228,7 +256,8 @@ absl::StatusOr<ResolvedFault> resolve(const Fault& fault, const FleetState& flee
     sort_unique(*others);
   }
   std::erase_if(*others, [&](NodeId id) { return std::ranges::binary_search(*target, id); });
-  return ResolvedFault{fault.action, *std::move(target), *std::move(others), fault.degradation};
+  return ResolvedFault{fault.action, *std::move(target), *std::move(others), fault.degradation,
+                       fault.network};
 }
 
 }  // namespace tidegate::scenario

@@ -63,6 +63,7 @@ struct Fault {
   NodeList target;
   NodeList others;  // The far side of a partition or mute. Empty means every node outside `target`.
   Degradation degradation;
+  std::uint8_t network = 0;  // 1 or 2 if a partition, mute or degrade strikes only that one of two.
 
   bool operator==(const Fault&) const = default;
 };
@@ -75,6 +76,7 @@ struct FleetState {
   std::vector<ProcessState> allocators;
   std::optional<NodeId> leader;  // These two are needed only if the fault names a role.
   std::optional<NodeId> owner;
+  bool has_two_networks = false;
 };
 
 // A fault with every node named. `others` is filled in for a partition or mute, and shares no node with
@@ -84,6 +86,7 @@ struct ResolvedFault {
   std::vector<NodeId> target;
   std::vector<NodeId> others;
   Degradation degradation;
+  std::uint8_t network = 0;
 
   bool operator==(const ResolvedFault&) const = default;
 };
@@ -101,8 +104,9 @@ struct ResolvedFault {
 // The fault that names exactly these nodes.
 [[nodiscard]] Fault as_fault(const ResolvedFault& fault);
 
-// InvalidArgument if the fault names a node that a region of this size lacks.
-[[nodiscard]] absl::Status check_nodes_exist(const Fault& fault, std::size_t servers, std::size_t allocators);
+// InvalidArgument if the fault names a node or a network that a region of this size lacks.
+[[nodiscard]] absl::Status check_nodes_exist(const Fault& fault, std::size_t servers, std::size_t allocators,
+                                             bool has_two_networks = false);
 
 // Fails as check_nodes_exist() does, or with Unavailable while no replica has a role that the fault names.
 [[nodiscard]] absl::StatusOr<ResolvedFault> resolve(const Fault& fault, const FleetState& fleet);

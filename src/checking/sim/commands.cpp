@@ -40,9 +40,10 @@ struct RunArguments {
 };
 
 const std::map<std::string, Family> kFamilies{
-    {"storms", Family::kStorms}, {"loads", Family::kLoads},   {"ceilings", Family::kCeilings},
-    {"shapes", Family::kShapes}, {"zones", Family::kZones},   {"downloads", Family::kDownloads},
-    {"bills", Family::kBills},   {"quotas", Family::kQuotas}, {"takeovers", Family::kTakeovers}};
+    {"storms", Family::kStorms},    {"loads", Family::kLoads},   {"ceilings", Family::kCeilings},
+    {"shapes", Family::kShapes},    {"zones", Family::kZones},   {"downloads", Family::kDownloads},
+    {"bills", Family::kBills},      {"quotas", Family::kQuotas}, {"takeovers", Family::kTakeovers},
+    {"networks", Family::kNetworks}};
 
 struct Schedules {
   std::string family = "storms";
@@ -239,7 +240,7 @@ void add_schedules(CLI::App& command, Schedules& target) {
           "ceilings, through one storm. shapes: plain cases that once missed the floor. zones: storms on "
           "zones, while the limits change. downloads: TCP that backs off, on large caps. takeovers: loads, "
           "while standbys keep taking over. bills: storms, after which the bills are checked. quotas: the "
-          "same, while quotas run out")
+          "same, while quotas run out. networks: loads and storms, while one of two control networks fails")
       ->capture_default_str()
       ->check(CLI::IsMember(kFamilies));
   command.add_flag("--random-planner", target.random_planner,

@@ -9,9 +9,9 @@
 
 namespace tidegate::sim {
 
-// By the number of the Envelope's field, less one.
-inline constexpr std::array<std::string_view, 5> kMessageKinds = {"lease", "slice", "feed", "consensus",
-                                                                  "telemetry"};
+// By the number of the Envelope's field, less one. The last are the checks of two networks.
+inline constexpr std::array<std::string_view, 6> kMessageKinds = {"lease",     "slice",     "feed",
+                                                                  "consensus", "telemetry", "paths"};
 
 // What control cost one node, or many, since the start of traffic.
 struct Costs {

@@ -51,6 +51,7 @@ Region Fleet::founding_region() const {
   if (plan_.scenario.tolerates_zone) check(!tolerate_a_zone(region, region), "the scenario has three zones");
   region.replicas = seeds_;
   region.level = plan_.level;
+  region.outage_policy = plan_.outage_policy;
   return region;
 }
 

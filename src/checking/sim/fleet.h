@@ -29,6 +29,7 @@ class Fleet {
     return allocators_;
   }
   [[nodiscard]] const Network& network() const { return network_; }
+  [[nodiscard]] Network& network() { return network_; }
 
   // Whether the seats hold running servers that are ready at `version` or later, and serving replicas.
   [[nodiscard]] std::optional<std::string> what_is_unsettled(std::uint64_t version) const;

@@ -60,6 +60,7 @@ void Mishaps::begin(const Mishap& mishap, const std::vector<NodeId>& seats) {
     if (mishap.kind == kReplaceReplica) replace_replica(seat);
   }
   if (mishap.kind == kStoppedClock || mishap.kind == kStoppedClockInBatch) stop_clocks(seats, mishap);
+  if (mishap.kind == kLostNetwork) lose_network(seats, mishap);
   if (mishap.kind == kFewCores) share_cores(seats, mishap);
   if (mishap.kind == kDrainServers || mishap.kind == kDeclareOff) {
     const auto smallest = static_cast<std::uint32_t>(plan_.scenario.servers - seats.size());
@@ -108,6 +109,14 @@ void Mishaps::share_cores(const std::vector<NodeId>& seats, const Mishap& mishap
   SharedCores& cores = shared_cores_.emplace_back(world_, mishap.cores);
   for (const NodeId seat : seats) fleet_.process(seat).share(cores);
   world_.events.call_after(mishap.length, [&cores] { cores.end_shortage(); });
+}
+
+void Mishaps::lose_network(const std::vector<NodeId>& seats, const Mishap& mishap) {
+  for (const NodeId seat : seats) {
+    Network::Blackout& blackout = fleet_.network().blackout(seat, mishap.network);
+    if (mishap.loses_sent) blackout.mute_until = world_.now() + mishap.length;
+    if (mishap.loses_received) blackout.deaf_until = world_.now() + mishap.length;
+  }
 }
 
 // The twin of a replica starts on a copy of its disk, as a cloned machine would.

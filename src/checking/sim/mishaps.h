@@ -32,6 +32,7 @@ class Mishaps {
   void lose_feed(NodeId seat, Duration length);
   void slow_log(NodeId seat, Duration length);
   void stop_clocks(const std::vector<NodeId>& seats, const Mishap& mishap);
+  void lose_network(const std::vector<NodeId>& seats, const Mishap& mishap);
   void share_cores(const std::vector<NodeId>& seats, const Mishap& mishap);
   void start_twin(NodeId seat, Duration length);
 

@@ -19,6 +19,7 @@ Network::Network(World& world, std::size_t servers, std::size_t allocators)
       servers_(servers),
       degradations_(servers + allocators),
       cuts_(degradations_.size() * degradations_.size()),
+      blackouts_(degradations_.size()),
       queues_(allocators) {}
 
 void Network::attach(Station& station) { stations_[station.identity().address] = &station; }
@@ -28,13 +29,16 @@ Station* Network::find(const std::string& address) const {
   return found == stations_.end() ? nullptr : found->second;
 }
 
-void Network::send(const Station& from, Station& to, const std::string& bytes) {
+void Network::send(const Station& from, Station& to, const std::string& bytes, std::size_t network) {
   const NodeId sender = from.identity().seat;
   const NodeId receiver = to.identity().seat;
   if (is_cut(sender, receiver)) return;
   const Conditions& usual = world_.conditions;
   Duration delay = Duration{std::ssize(bytes) / kBytesPerNanosecond};
   if (&from != &to) {
+    if (world_.now() < std::max(blackout(sender, network).mute_until, blackout(receiver, network).deaf_until))
+      return;
+    if (network == 1) delay += usual.second_delay;
     if (usual.loss > 0 && world_.random.chance(usual.loss)) return;
     if (sender.role == Role::kAllocator && !enqueue(queues_[sender.index].out, delay)) return;
     if (receiver.role == Role::kAllocator && !enqueue(queues_[receiver.index].in, delay)) return;
@@ -44,10 +48,10 @@ void Network::send(const Station& from, Station& to, const std::string& bytes) {
       delay += link->delay + (link->jitter > 0ns ? world_.up_to(link->jitter) : 0ns);
     }
   }
-  carry(from, to, bytes, delay);
+  carry(from, to, bytes, delay, network);
   if (usual.duplicates > 0 && world_.random.chance(usual.duplicates)) {
     const double later = world_.random.log_between(kSoonestRepeatSeconds, kLatestRepeatSeconds);
-    carry(from, to, bytes, delay + from_seconds(later));
+    carry(from, to, bytes, delay + from_seconds(later), network);
   }
 }
 
@@ -63,12 +67,14 @@ bool Network::enqueue(TrueTime& empty_at, Duration& delay) const {
   return true;
 }
 
-void Network::carry(const Station& from, Station& to, const std::string& bytes, Duration delay) {
+void Network::carry(const Station& from, Station& to, const std::string& bytes, Duration delay,
+                    std::size_t network) {
   const std::uint32_t slot = in_flight_.take();
   Message& message = in_flight_[slot];
   message.from = &from;
   message.to = &to;
   message.bytes = bytes;
+  message.network = network;
   if (world_.conditions.damage && world_.now() >= 0ns) world_.conditions.damage(message.bytes);
   world_.events.wake_at(world_.now() + delay, *this, slot);
 }
@@ -77,7 +83,7 @@ void Network::wake(std::uint32_t tag) {
   const Message& message = in_flight_[tag];
   const Identity& sender = message.from->identity();
   if (!is_cut(sender.seat, message.to->identity().seat)) {
-    message.to->note_sender(sender);
+    message.to->note_sender(sender, message.network);
     message.to->deliver(sender.name, message.bytes);
   }
   in_flight_.free(tag);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -27,7 +28,7 @@ class Station {
   virtual ~Station() = default;
   [[nodiscard]] virtual const Identity& identity() const = 0;
   virtual void deliver(NodeId from, const std::string& bytes) = 0;
-  virtual void note_sender(const Identity& /*sender*/) {}  // Of the message that is about to be delivered.
+  virtual void note_sender(const Identity& /*sender*/, std::size_t /*network*/) {}  // Of the next message.
 };
 
 // The control network. It delays, loses, reorders and repeats messages.
@@ -39,7 +40,16 @@ class Network final : private Sleeper {
   void attach(Station& station);
   [[nodiscard]] Station* find(const std::string& address) const;
 
-  void send(const Station& from, Station& to, const std::string& bytes);
+  void send(const Station& from, Station& to, const std::string& bytes, std::size_t network = 0);
+
+  // Of one network of two. All other faults strike both.
+  struct Blackout {
+    TrueTime mute_until = -kForever;
+    TrueTime deaf_until = -kForever;
+  };
+  [[nodiscard]] Blackout& blackout(NodeId seat, std::size_t network) {
+    return blackouts_[position(seat)].at(network);
+  }
 
   // Takes partition, mute, degrade and heal. Faults stack until a heal.
   void apply(const scenario::ResolvedFault& fault);
@@ -52,6 +62,7 @@ class Network final : private Sleeper {
     const Station* from = nullptr;
     Station* to = nullptr;
     std::string bytes;
+    std::size_t network = 0;
   };
 
   // When an allocator's network will have carried all that waits.
@@ -71,13 +82,14 @@ class Network final : private Sleeper {
   }
   void cut(const std::vector<NodeId>& from, const std::vector<NodeId>& to);
   [[nodiscard]] bool enqueue(TrueTime& empty_at, Duration& delay) const;
-  void carry(const Station& from, Station& to, const std::string& bytes, Duration delay);
+  void carry(const Station& from, Station& to, const std::string& bytes, Duration delay, std::size_t network);
   void wake(std::uint32_t tag) override;
 
   World& world_;
   std::size_t servers_;
   std::vector<scenario::Degradation> degradations_;  // By position.
   std::vector<std::uint8_t> cuts_;                   // By the sender's position, then the receiver's.
+  std::vector<std::array<Blackout, 2>> blackouts_;   // By position.
   std::vector<Queues> queues_;                       // By allocator.
   absl::flat_hash_map<std::string, Station*> stations_;
   Slots<Message> in_flight_;

@@ -20,7 +20,8 @@ std::string_view to_string(Mishap::Kind kind) {
                               "slow log to",
                               "step of the wall clock on",
                               "too few cores for",
-                              "takeover of"};
+                              "takeover of",
+                              "lost network of"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -30,6 +30,8 @@ struct Mishap {
     kWallStep,  // A server's wall clock is set ahead.
     kFewCores,  // The nodes have only `cores` between them. Their code must take time.
     kTakeover,  // A server is killed, and its next process starts at once from its estate.
+    // One of two networks loses all that the nodes send, are sent, or both. The auditor excuses nothing.
+    kLostNetwork,
   };
 
   Kind kind = Kind::kSlowDisk;
@@ -37,6 +39,9 @@ struct Mishap {
   Duration length{};
   scenario::NodeList target;
   double cores = 0;
+  std::uint8_t network = 0;
+  bool loses_sent = true;
+  bool loses_received = true;
 };
 
 [[nodiscard]] std::string_view to_string(Mishap::Kind kind);
@@ -66,6 +71,7 @@ struct Plan {
   std::vector<Download> downloads;  // To the first group.
 
   Level level = newest_level();
+  OutagePolicy outage_policy = OutagePolicy::kStop;  // The checks make no allowance for it.
   std::uint32_t tolerated_dead = 0;
   std::uint32_t max_servers = Region{}.max_servers;
   std::vector<NewLimits> new_limits;

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "net/frame.h"
 #include "sim/slice_entries.h"
+#include "wire/streams.h"
 
 namespace tidegate::sim {
 namespace {
@@ -73,6 +74,7 @@ void Process::start() {
   routes_ = {};
   last_senders_.clear();
   routes_changes_ = 0;
+  if (world_.conditions.has_two_networks) paths_.emplace(std::bind_front(&Process::send_path_check, this));
   for (const ReplicaEntry& seed : seeds_) add_route(seed.id, seed.address);
   boot(now(), world_.random.next());
   booted_ = true;
@@ -154,7 +156,11 @@ Processor::Lane Process::lane_of(NodeId from, const std::string& bytes) const {
   return between_replicas ? Processor::Lane::kReplicas : Processor::Lane::kUrgent;
 }
 
-void Process::note_sender(const Identity& sender) {
+void Process::note_sender(const Identity& sender, std::size_t network) {
+  if (paths_ && state_ == State::kRunning) {
+    paths_->note_arrival(now(), sender.name, network);
+    arm_timer();
+  }
   if (sender.name.role != Role::kAllocator) return;
   last_senders_.resize(std::max<std::size_t>(last_senders_.size(), sender.name.index + 1));
   last_senders_[sender.name.index] = {&sender, world_.now()};
@@ -191,6 +197,8 @@ void Process::read_message(NodeId from, const std::string& bytes) {
 
 void Process::handle_message(Instant now, NodeId from, const std::string& bytes) {
   with_parsed(bytes, [&](const wire::Envelope& message) {
+    if (paths_ && message.has_path_check()) return paths_->on_check(now, from, message.path_check());
+    if (paths_) paths_->note_received(now, from, message);
     if (message.has_telemetry() && companion) return companion->receive(now, from, message.telemetry());
     if (message.has_feed() && world_.now() < feed_lost_until) return;
     if (world_.now() >= log_slow_until || !message.consensus().has_append())
@@ -213,8 +221,10 @@ void Process::send_on(Processor* processor, NodeId to, const wire::Envelope& mes
   if (station == nullptr) return;
   for (const wire::Reminder& relayed : message.lease().relayed_reminders().reminders())
     world_.relayed_spells.insert(relayed.spell());
+  if (paths_ && !message.has_path_check() && to != identity_.name) paths_->note_sent(now(), to, message);
   message.SerializeToString(&outgoing_);
-  const auto kind = static_cast<std::size_t>(message.body_case()) - 1;
+  const std::size_t kind =
+      (message.has_path_check() ? kMessageKinds.size() : static_cast<std::size_t>(message.body_case())) - 1;
   if (processor != nullptr) processor->count_message(message.has_slice() ? outgoing_.size() : 0);
   ++costs.messages.at(kind);
   costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
@@ -223,7 +233,25 @@ void Process::send_on(Processor* processor, NodeId to, const wire::Envelope& mes
     world_.trace("{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
                  outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(outgoing_));
   }
-  network_.send(*this, *station, outgoing_);
+  paths_&& to != identity_.name ? send_by_path(*station, to, message)
+                                : network_.send(*this, *station, outgoing_);
+}
+
+void Process::send_path_check(NodeId to, const wire::PathCheck& check) {
+  wire::Envelope message;
+  *message.mutable_path_check() = check;
+  send(to, message);
+}
+
+// As in Transport::transmit().
+void Process::send_by_path(Station& station, NodeId to, const wire::Envelope& message) {
+  if (message.has_path_check())
+    return network_.send(*this, station, outgoing_, message.path_check().is_on_second() ? 1 : 0);
+  const Paths::Choice path = paths_->choice(to);
+  if (message.has_feed() || message.has_telemetry() || keeps_its_order(message.consensus()))
+    return network_.send(*this, station, outgoing_, path.streams);
+  network_.send(*this, station, outgoing_, path.datagrams);
+  if (path.copies(message)) network_.send(*this, station, outgoing_, 1 - path.datagrams);
 }
 
 void Process::wake(std::uint32_t tag) {
@@ -238,6 +266,7 @@ void Process::wake(std::uint32_t tag) {
 }
 
 void Process::handle_timer(Instant now) {
+  if (paths_) paths_->tick(now);
   if (next_deadline() > now) return;
   tick(now);
   idle_ticks_ = next_deadline() > now ? 0 : idle_ticks_ + 1;
@@ -258,7 +287,7 @@ void Process::finish_step(Instant now) {
 }
 
 void Process::arm_timer() {
-  const Instant deadline = next_deadline();
+  const Instant deadline = wakes_at();
   if (deadline >= armed_for_) return;
   armed_for_ = deadline;
   world_.events.wake_at(firing_time(deadline), *this, ++timer_);

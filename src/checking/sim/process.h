@@ -18,6 +18,7 @@
 #include "sim/processor.h"
 #include "sim/world.h"
 #include "wire/outbox.h"
+#include "wire/paths.h"
 
 namespace tidegate::sim {
 
@@ -57,7 +58,7 @@ class Process : public Station, protected Outbox, private Sleeper {
   void post(Step step);
 
   void deliver(NodeId from, const std::string& bytes) final;
-  void note_sender(const Identity& sender) final;
+  void note_sender(const Identity& sender, std::size_t network) final;
 
   // For another of its threads, which runs on `processor` if that is not null.
   void send_on(Processor* processor, NodeId to, const wire::Envelope& message);
@@ -125,6 +126,11 @@ class Process : public Station, protected Outbox, private Sleeper {
   void handle_message(Instant now, NodeId from, const std::string& bytes);
   void handle_timer(Instant now);
   void finish_step(Instant now);
+  void send_path_check(NodeId to, const wire::PathCheck& check);
+  void send_by_path(Station& station, NodeId to, const wire::Envelope& message);
+  [[nodiscard]] Instant wakes_at() const {
+    return std::min(next_deadline(), paths_ ? paths_->next_deadline() : kNever);
+  }
   void learn_routes();
   void add_route(NodeId node, const std::string& address);
   [[nodiscard]] Station* route(NodeId node) const;
@@ -158,6 +164,7 @@ class Process : public Station, protected Outbox, private Sleeper {
     TrueTime heard_at = TrueTime::min();
   };
   std::vector<Sender> last_senders_;  // By allocator.
+  std::optional<Paths> paths_;        // With two networks.
   std::string outgoing_;
 };
 

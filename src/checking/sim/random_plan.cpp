@@ -207,6 +207,29 @@ Plan takeovers_plan(std::uint64_t seed) {
   return plan;
 }
 
+Plan networks_plan(std::uint64_t seed) {
+  Plan plan = seed % 2 == 0 ? loads_plan(seed) : storms_plan(seed);
+  Random random(seed, 59);
+  plan.conditions.has_two_networks = true;
+  plan.conditions.second_delay = one_of<Duration>(random, {0us, 0us, 100us, 1ms});
+  for (TrueTime at = random_span(random, 10ms, 2s); at < plan.scenario.duration;) {
+    const std::uint64_t way = random.below(3);
+    Mishap& loss = plan.mishaps.emplace_back(Mishap{.kind = Mishap::Kind::kLostNetwork,
+                                                    .at = at,
+                                                    .length = random_span(random, 50ms, 10s),
+                                                    .network = random.chance(0.3),
+                                                    .loses_sent = way != 0,
+                                                    .loses_received = way != 1});
+    for (const std::uint16_t node :
+         random_carriers(random, plan.scenario.servers + plan.scenario.allocators)) {
+      loss.target.nodes.push_back(node < plan.scenario.servers ? server_id(node)
+                                                               : allocator_id(node - plan.scenario.servers));
+    }
+    at += loss.length + random_span(random, 1s, 8s);
+  }
+  return plan;
+}
+
 // In most, an interval of the bills ends during the traffic.
 Plan bills_plan(std::uint64_t seed) {
   constexpr Duration kStartOfAnInterval = 1'800'000'000s;
@@ -229,6 +252,7 @@ Plan plan_of(std::uint64_t seed, Family family) {
   if (family == Family::kQuotas) return quotas_plan(seed);
   if (family == Family::kBills) return bills_plan(seed);
   if (family == Family::kTakeovers) return takeovers_plan(seed);
+  if (family == Family::kNetworks) return networks_plan(seed);
   if (family == Family::kDownloads) return downloads_plan(seed);
   if (family == Family::kZones) return zones_plan(seed);
   if (family == Family::kShapes) return shapes_plan(seed);

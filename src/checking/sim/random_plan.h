@@ -33,6 +33,9 @@ enum class Family : std::uint8_t {
   kTakeovers,
   // Those of kBills, while the groups have quotas. In half, a month ends.
   kQuotas,
+  // The plans of kLoads, and for odd seeds of kStorms, on two networks, one or the other of which keeps
+  // failing.
+  kNetworks,
 };
 
 // A region, its traffic and its faults. It ends with every fault repaired, unless it says otherwise.

@@ -111,6 +111,8 @@ struct Conditions {
   // entry covers it.
   bool meter_cpu = false;
   bool keeps_estates = false;  // Servers do, as for a standby.
+  bool has_two_networks = false;
+  Duration second_delay{};  // What the second adds to `delay`.
 };
 
 struct TraceOptions {

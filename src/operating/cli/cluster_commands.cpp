@@ -50,6 +50,11 @@ void add_up(CLI::App& parent) {
   command
       .add_option("--zones", options.zones, "Spread the servers and allocators evenly over this many zones")
       ->check(CLI::Range(std::uint16_t{1}, scenario::kMostZones));
+  command
+      .add_option("--networks", options.networks,
+                  "Control networks. A fault with network=1 or 2 strikes just one")
+      ->check(CLI::Range(1, 2))
+      ->capture_default_str();
   command.add_option("--data-ip", options.data_ip, "Where the data ports listen")->capture_default_str();
   on_run(command, [arguments]() -> absl::Status {
     ClusterOptions& chosen = arguments->options;

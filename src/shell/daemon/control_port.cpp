@@ -7,13 +7,15 @@
 namespace tidegate {
 namespace {
 
-absl::StatusOr<Endpoint> control_address(const RegionFile& file, NodeId node) {
+using Addresses = std::pair<std::string, std::optional<Endpoint>>;
+
+absl::StatusOr<Addresses> control_addresses(const RegionFile& file, NodeId node) {
   if (node.role == Role::kServer) {
     TIDEGATE_ASSIGN(const RegionFile::Server server, file.server(node));
-    return Endpoint::resolve(server.control);
+    return Addresses{server.control, server.second_control};
   }
   TIDEGATE_ASSIGN(const RegionFile::Allocator allocator, file.allocator(node));
-  return Endpoint::resolve(allocator.control);
+  return Addresses{allocator.control, allocator.second_control};
 }
 
 template <typename Entry>
@@ -42,10 +44,12 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
   if (!key_file) {
     TIDEGATE_ASSIGN(key_file, open_keys(file));
   }
-  TIDEGATE_ASSIGN(const Endpoint listen, control_address(file, self));
-  TIDEGATE_ASSIGN(std::unique_ptr<Transport> transport,
-                  Transport::open(loop, {self, listen, key_file->contents(), port_use(faults), faults},
-                                  std::move(receiver), std::move(sockets)));
+  TIDEGATE_ASSIGN(const Addresses own, control_addresses(file, self));
+  TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(own.first));
+  TIDEGATE_ASSIGN(
+      std::unique_ptr<Transport> transport,
+      Transport::open(loop, {self, listen, key_file->contents(), port_use(faults), faults, own.second},
+                      std::move(receiver), std::move(sockets)));
 
   ControlPort port(loop, std::move(transport), *std::move(key_file),
                    Moves(file.directory_of(self) / "moves"));
@@ -59,7 +63,7 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
 void ControlPort::look_up_nodes(const RegionFile& file) {
   std::vector<std::string> names;
   const auto add = [&](const auto& node) {
-    looked_up_.push_back(node.id);
+    looked_up_.emplace_back(node.id, node.second_control);
     names.push_back(node.control);
   };
   std::ranges::for_each(file.allocators, add);
@@ -70,10 +74,12 @@ void ControlPort::look_up_nodes(const RegionFile& file) {
 
 void ControlPort::take_lookups() {
   for (const auto& [index, address] : lookups_->take()) {
+    const auto& [node, second] = looked_up_[index];
     if (address.ok()) {
-      transport_->suggest_address(looked_up_[index], *address);
+      transport_->suggest_address(node, *address);
+      if (second) transport_->pair_addresses(node, *address, *second);
     } else {
-      spdlog::warn("still looking for {}: {}", to_string(looked_up_[index]), message_of(address.status()));
+      spdlog::warn("still looking for {}: {}", to_string(node), message_of(address.status()));
     }
   }
 }
@@ -100,6 +106,7 @@ NodeCounters ControlPort::with_own_counters(NodeCounters others, TransportCounte
   others.control_messages_received = own.messages_received;
   others.control_messages_refused = own.messages_refused;
   others.control_messages_shed = own.messages_shed;
+  others.failing_paths = failing_paths_;
   others.long_turns = turns_.long_turns();
   return others;
 }
@@ -124,6 +131,11 @@ void ControlPort::log_problems(std::vector<std::string> problems) {
   if (problems == problems_) return;
   for (const std::string& problem : problems) spdlog::warn("{}", problem);
   problems_ = std::move(problems);
+}
+
+void ControlPort::count_failing_paths(Instant now) {
+  for (std::size_t network = 0; network < kNetworks; ++network)
+    failing_paths_.at(network) = transport_->paths().failing(now, network).size();
 }
 
 void ControlPort::look_at_keys(Instant now) {

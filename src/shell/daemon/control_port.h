@@ -74,6 +74,7 @@ class ControlPort {
     if (now >= next_key_check_) {
       look_at_keys(now);
       log_problems(problems(now, node));
+      count_failing_paths(now);
       follow_moves(node.region());
     }
   }
@@ -102,6 +103,7 @@ class ControlPort {
   void learn_addresses(const std::vector<ReplicaEntry>& replicas);
   void log_ignored_limits(const Region& region);
   void look_at_keys(Instant now);
+  void count_failing_paths(Instant now);
   void take_keys();
   void log_problems(std::vector<std::string> problems);
 
@@ -110,7 +112,9 @@ class ControlPort {
   KeyFile key_file_;
   Moves moves_;
   std::optional<NameLookups> lookups_;
-  std::vector<NodeId> looked_up_;  // Whose address each of its names is.
+  // Whose address each of its names is, and that node's second.
+  std::vector<std::pair<NodeId, std::optional<Endpoint>>> looked_up_;
+  std::array<std::uint64_t, kNetworks> failing_paths_{};
   TurnMeter turns_;
   Instant next_key_check_ = kLongAgo;
   std::uint64_t region_changes_ = 0;

@@ -74,6 +74,28 @@ class Fields {
     return name;
   }
 
+  std::string control() const {
+    if (!has_two_controls()) return get("control", json::value_t::string, "an address, or a list of two");
+    const json& list = object_["control"];
+    if (list.empty() || list.size() > 2 || !list.front().is_string() || !list.back().is_string())
+      refuse("control", "it must be an address, or a list of two");
+    return list.front();
+  }
+
+  // The resolver may be behind the network that has failed, so this one is no name.
+  std::optional<Endpoint> second_control() const {
+    const std::string first = control();
+    if (!has_two_controls() || object_["control"].size() == 1) return std::nullopt;
+    const absl::StatusOr<Endpoint> second = Endpoint::parse(object_["control"].back().get<std::string>());
+    if (!second.ok())
+      refuse("control", "the second must be IP:PORT, with no name: " + message_of(second.status()));
+    const absl::StatusOr<Endpoint> other = Endpoint::parse(first);
+    if (second->is_wildcard() || second->port() == 0 || (other.ok() && other->is_wildcard()))
+      refuse("control", "each of two addresses must be one that other nodes can send to");
+    if (other.ok() && *other == *second) refuse("control", first + " is listed twice");
+    return *second;
+  }
+
   bool has_text(const char* name) const { return object_.contains(name) && object_[name].is_string(); }
 
   NodeId id(Role role, std::set<NodeId>& taken) const {
@@ -84,6 +106,8 @@ class Fields {
   }
 
  private:
+  bool has_two_controls() const { return object_.contains("control") && object_["control"].is_array(); }
+
   const json& object_;
   std::string place_;
 };
@@ -105,7 +129,8 @@ std::vector<std::string> read_devices(const Fields& node, const char* field, boo
 }
 
 RegionFile::Server read_attached_server(const json& entry, const Fields& node, NodeId id) {
-  RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
+  RegionFile::Server server{.id = id, .control = node.control(), .health = node.text("health")};
+  server.second_control = node.second_control();
   PortList& ports = server.ports;
   ports.are_uplinks = entry.contains("uplinks");
   if (ports.are_uplinks && entry.contains("attach"))
@@ -135,8 +160,9 @@ RegionFile::Server read_wire_server(const json& entry, const Fields& node, NodeI
     if (entry.contains(name)) node.refuse(name, "it is not for a server that has `wire`");
   }
   const Fields wire = node.part("wire", {"outside", "members", "cores"});
-  RegionFile::Server server{.id = id, .control = node.text("control"), .health = node.text("health")};
+  RegionFile::Server server{.id = id, .control = node.control(), .health = node.text("health")};
   server.zone = node.zone();
+  server.second_control = node.second_control();
   server.wire = {wire.text("outside"), wire.text("members")};
   for (const char* const name : {"outside", "members"}) {
     if (wire.text(name).empty()) wire.refuse(name, "it must be a PCI address or a virtual device");
@@ -167,8 +193,8 @@ void read_nodes(const Fields& top, RegionFile& file) {
   for (const json& entry : top.get("allocators", json::value_t::array, "a list")) {
     const Fields node(entry, fmt::format("allocators[{}]: ", file.allocators.size()),
                       {"id", "control", "admin", "zone"});
-    file.allocators.push_back(
-        {node.id(Role::kAllocator, taken), node.text("control"), node.text("admin"), node.zone()});
+    file.allocators.push_back({node.id(Role::kAllocator, taken), node.control(), node.text("admin"),
+                               node.zone(), node.second_control()});
   }
   if (file.allocators.empty()) top.refuse("allocators", "at least one is needed");
 
@@ -190,13 +216,14 @@ void read_nodes(const Fields& top, RegionFile& file) {
     for (const char* const name : {"xdp", "standby"}) {
       if (entry.contains(name)) node.refuse(name, "it is for a server that has `attach` or `uplinks`");
     }
-    file.servers.push_back({node.id(Role::kServer, taken), node.text("control"), node.text("data"),
+    file.servers.push_back({node.id(Role::kServer, taken), node.control(), node.text("data"),
                             node.text("health"),
                             common_hop.empty() ? node.text("next_hop") : node.text("next_hop", common_hop),
                             node.text("ingress_next_hop", top.text("ingress_next_hop", "")),
                             node.number("threads", common_threads, 1, kMaxThreads),
                             node.number("inner_mtu", common_mtu, kLeastInnerMtu, UINT16_MAX)});
     file.servers.back().zone = node.zone();
+    file.servers.back().second_control = node.second_control();
   }
   if (file.servers.empty()) top.refuse("servers", "at least one is needed");
   const bool has_attach = std::ranges::any_of(file.servers, [](const RegionFile::Server& server) {

@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "base/region.h"
 #include "daemon/port_list.h"
+#include "net/endpoint.h"
 #include "packet/unfinished.h"
 
 namespace tidegate {
@@ -26,6 +27,7 @@ struct RegionFile {
     std::string control;
     std::string admin;
     std::string zone;
+    std::optional<Endpoint> second_control;  // On another network.
   };
   // A bump in the wire. The ports are spelled as for DPDK, and are empty on other servers.
   struct Wire {
@@ -58,6 +60,7 @@ struct RegionFile {
     std::vector<std::string> xdp;
 
     Wire wire;
+    std::optional<Endpoint> second_control;
   };
 
   std::filesystem::path path;  // Its own, if it was read from one.

@@ -19,7 +19,7 @@ class Reminders {
  public:
   // Unless `threaded`, the one forwarding thread is the node's own, and reads them instead of waiting.
   Reminders(Transport& transport, ServerNode& node, bool threaded)
-      : transport_(transport), node_(node), bell_(transport.reminder_socket()), threaded_(threaded) {}
+      : transport_(transport), node_(node), bell_(transport.reminder_sockets()), threaded_(threaded) {}
 
   // On the node's thread, in every turn.
   void answer();
@@ -32,7 +32,7 @@ class Reminders {
   // For an attached server, whose kernel watches the socket itself. On the node's thread, it looks at the
   // wall clock, reads the reminders if some have come, and returns whether no sign of a pause is left.
   [[nodiscard]] bool rule_out_pause(bool has_reminders);
-  [[nodiscard]] const Fd& socket() const { return transport_.reminder_socket(); }
+  [[nodiscard]] std::vector<int> sockets() const { return transport_.reminder_sockets(); }
 
   // Returns whether the wall clock's jump is still unexplained. Packets had better stay unread meanwhile.
   [[nodiscard]] bool nap_if_in_doubt() const;

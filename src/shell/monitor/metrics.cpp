@@ -70,6 +70,9 @@ void add_common(Exposition& out, NodeId self, std::uint64_t version, const NodeC
   out.counter("control_shed_messages_total",
               "Control messages lost in this node, to overload or a missing route.")
       .add(counters.control_messages_shed);
+  out.gauge("control_failing_paths", "Peers that this node reaches only on its other control network.")
+      .add(counters.failing_paths[0], {{"network", "first"}});
+  out.add(counters.failing_paths[1], {{"network", "second"}});
   out.counter("long_turns_total", "Turns of the event loop that took more CPU time than the label says.");
   for (std::size_t i = 0; i < kLongTurnMillis.size(); ++i)
     out.add(counters.long_turns[i], {{"over_ms", std::to_string(kLongTurnMillis[i])}});
@@ -256,7 +259,7 @@ http::Response render_metrics(const ServerMetrics& metrics) {
   out.gauge("server_override_seconds", "How long until the override lapses.")
       .add(to_seconds(status.override.left));
   out.gauge("server_outage_policy_in_use", "1 while the server forwards by this policy, without proof.");
-  for (const OutagePolicy policy : {OutagePolicy::kPassUncapped, OutagePolicy::kEvenShares})
+  for (const OutagePolicy policy : std::span(kOutagePolicies).subspan(1))
     out.add(policy == status.policy_in_use, {{"policy", std::string(to_string(policy))}});
   out.counter("server_outage_policy_seconds_total", "For how long it has forwarded by the outage policy.")
       .add(to_seconds(status.counters.outage_policy_time));

@@ -19,6 +19,11 @@ class Faults {
   [[nodiscard]] virtual std::optional<Duration> cross(NodeId from, NodeId to,
                                                       std::mt19937_64& random) const = 0;
 
+  // What is wrong with just one of two networks, on top of those.
+  [[nodiscard]] virtual bool is_cut_on(std::size_t network, NodeId from, NodeId to) const = 0;
+  [[nodiscard]] virtual std::optional<Duration> cross_on(std::size_t network, NodeId from, NodeId to,
+                                                         std::mt19937_64& random) const = 0;
+
   [[nodiscard]] virtual Duration disk_delay(NodeId node) const = 0;
 };
 

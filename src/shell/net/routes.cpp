@@ -6,7 +6,8 @@
 namespace tidegate {
 namespace {
 
-constexpr Duration kSilence = 1s;  // Several heartbeats.
+constexpr Duration kSilence = 1s;   // Several heartbeats.
+constexpr Duration kFirmPair = 5s;  // Two checks of the paths.
 constexpr unsigned kMostStraysSkipped = 16;
 
 }  // namespace
@@ -26,6 +27,24 @@ void Routes::state(NodeId node, const Endpoint& address) {
 }
 
 void Routes::recall(NodeId node, const Endpoint& address) { nodes_[node].recalled = address; }
+
+void Routes::pair(NodeId node, const Endpoint& first, const Endpoint& second) {
+  changes_ += pairs_.try_emplace(node, Pair{first, second}).second ? 1 : 0;
+}
+
+bool Routes::hear_pair(Instant now, NodeId node, const Endpoint& first, const std::optional<Endpoint>& second,
+                       bool came_on_first) {
+  if (const std::optional<Route> route = find_first(now, node); !route || route->address != first)
+    return false;
+  Pair& known = pairs_[node];
+  if (known.first != first || known.second != second) {
+    if (!came_on_first && now < known.is_firm_until) return false;
+    known = {first, second};
+    ++changes_;
+  }
+  if (came_on_first) known.is_firm_until = now + kFirmPair;
+  return true;
+}
 
 bool Routes::hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old) {
   Candidates& known = nodes_[node];
@@ -70,6 +89,14 @@ std::vector<std::pair<NodeId, Endpoint>> Routes::doubts(Instant now) const {
 }
 
 std::optional<Routes::Route> Routes::find(Instant now, NodeId node) const {
+  std::optional<Route> route = find_first(now, node);
+  const auto paired = pairs_.find(node);
+  if (route && paired != pairs_.end() && paired->second.first == route->address)
+    route->second = paired->second.second;
+  return route;
+}
+
+std::optional<Routes::Route> Routes::find_first(Instant now, NodeId node) const {
   const auto found = nodes_.find(node);
   if (found == nodes_.end()) return std::nullopt;
   const Candidates& known = found->second;
@@ -124,6 +151,7 @@ std::optional<Endpoint> Routes::move_from(NodeId node, const Endpoint& listed) c
 
 Routes Routes::settled() const {
   Routes routes;
+  routes.pairs_ = pairs_;
   for (const auto& [node, known] : nodes_) {
     if (const std::optional<Route> route = find(kLongAgo, node)) routes.list(node, route->address);
   }

@@ -18,16 +18,27 @@ namespace tidegate {
 // spoken after it, or the roster has moved on from it. An address that is *recalled* from the last
 // process is used once the node answers there, until either of the others speaks. No other address is ever
 // a route, wherever a message came from.
+//
+// A node's address on a second network is *paired* with its first, by this node's file or by the node itself.
+// It counts only while that first address is the route, so a process that was replaced gains nothing by it.
 class Routes {
  public:
   struct Route {
     Endpoint address;
     std::optional<Endpoint> perhaps;  // It gets datagrams too, while the other is silent.
+    std::optional<Endpoint> second;
   };
 
   void list(NodeId node, const Endpoint& address);
   void state(NodeId node, const Endpoint& address);
   void recall(NodeId node, const Endpoint& address);
+
+  void pair(NodeId node, const Endpoint& first, const Endpoint& second);  // Unless the node has spoken.
+
+  // The node's own word. What it says on the first network outweighs what comes on the second. Returns
+  // whether it is believed.
+  bool hear_pair(Instant now, NodeId node, const Endpoint& first, const std::optional<Endpoint>& second,
+                 bool came_on_first);
 
   // Takes the source of an authentic datagram. True if that shows the node to have moved. Anybody can repeat
   // an old datagram, so one that `may_be_old` counts for nothing against the stated address.
@@ -76,7 +87,16 @@ class Routes {
     unsigned times_astray = 0;  // In a row, as take_strays() found it.
   };
 
+  struct Pair {
+    Endpoint first;
+    std::optional<Endpoint> second;
+    Instant is_firm_until = kLongAgo;
+  };
+
+  [[nodiscard]] std::optional<Route> find_first(Instant now, NodeId node) const;
+
   absl::flat_hash_map<NodeId, Candidates> nodes_;
+  absl::flat_hash_map<NodeId, Pair> pairs_;
   std::uint64_t changes_ = 0;
 };
 

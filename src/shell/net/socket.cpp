@@ -5,13 +5,21 @@
 #include "base/status.h"
 
 namespace tidegate {
+namespace {
+
+bool bind_to(const Fd& socket, const Endpoint& local, PortUse use) {
+  return (use != PortUse::kAhead || set_option(socket, SOL_IP, IP_FREEBIND, 1)) &&
+         bind(socket.get(), local.data(), local.size()) == 0;
+}
+
+}  // namespace
 
 Fd open_socket(int family, int type) { return Fd(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
 
 absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use) {
   Fd socket = open_socket(local.family(), SOCK_DGRAM);
   if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
-      bind(socket.get(), local.data(), local.size()) != 0) {
+      !bind_to(socket, local, use)) {
     return errno_status("cannot bind UDP " + local.to_string());
   }
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);  // Nobody who comes later may share it.
@@ -23,7 +31,7 @@ absl::StatusOr<Fd> join_udp_group(const Endpoint& local, PortUse use) {
   Fd socket = open_socket(local.family(), SOCK_DGRAM);
   if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1) ||
       !set_option(socket, SOL_SOCKET, SO_REUSEADDR, use == PortUse::kReserved) ||
-      bind(socket.get(), local.data(), local.size()) != 0) {
+      !bind_to(socket, local, use)) {
     return errno_status("cannot share UDP " + local.to_string());
   }
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 0);
@@ -43,10 +51,10 @@ absl::StatusOr<std::vector<Fd>> bind_udp_group(const Endpoint& local, std::size_
   return sockets;
 }
 
-absl::StatusOr<Fd> listen_tcp(const Endpoint& local) {
+absl::StatusOr<Fd> listen_tcp(const Endpoint& local, PortUse use) {
   Fd socket = open_socket(local.family(), SOCK_STREAM);
-  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) ||
-      bind(socket.get(), local.data(), local.size()) != 0 || listen(socket.get(), SOMAXCONN) != 0) {
+  if (!socket || !set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) || !bind_to(socket, local, use) ||
+      listen(socket.get(), SOMAXCONN) != 0) {
     return errno_status("cannot listen on TCP " + local.to_string());
   }
   return socket;

@@ -9,13 +9,14 @@
 namespace tidegate {
 
 // A loopback cluster keeps each node's ports bound while the node is down, and the node binds them a second
-// time. Anywhere else, a second process on a UDP port is a mistake.
-enum class PortUse : std::uint8_t { kExclusive, kReserved };
+// time. Anywhere else, a second process on a UDP port is a mistake. A node with two networks must start while
+// one of them is down, so it binds ahead of an address that the machine lacks for now.
+enum class PortUse : std::uint8_t { kExclusive, kReserved, kAhead };
 
 // All of these sockets are non-blocking.
 [[nodiscard]] Fd open_socket(int family, int type);
 [[nodiscard]] absl::StatusOr<Fd> bind_udp(const Endpoint& local, PortUse use = PortUse::kExclusive);
-[[nodiscard]] absl::StatusOr<Fd> listen_tcp(const Endpoint& local);
+[[nodiscard]] absl::StatusOr<Fd> listen_tcp(const Endpoint& local, PortUse use = PortUse::kExclusive);
 
 // So many UDP sockets on one port, among which the kernel divides the datagrams.
 [[nodiscard]] absl::StatusOr<std::vector<Fd>> bind_udp_group(const Endpoint& local, std::size_t count,

@@ -26,11 +26,12 @@ struct SocketBell::Ring {
 
 // A poll keeps its file open for a moment after the process has ended, and a new process could not bind the
 // port meanwhile. So it polls an epoll instance, which keeps no socket open.
-SocketBell::SocketBell(const Fd& socket) : watcher_(epoll_create1(EPOLL_CLOEXEC)) {
+SocketBell::SocketBell(std::span<const int> sockets) : watcher_(epoll_create1(EPOLL_CLOEXEC)) {
   epoll_event input{.events = EPOLLIN};
-  if (epoll_ctl(watcher_.get(), EPOLL_CTL_ADD, socket.get(), &input) != 0 ||
-      syscall(SYS_io_setup, kEvents, &context_) != 0)
-    return;
+  for (const int socket : sockets) {
+    if (epoll_ctl(watcher_.get(), EPOLL_CTL_ADD, socket, &input) != 0) return;
+  }
+  if (syscall(SYS_io_setup, kEvents, &context_) != 0) return;
   works_ = ring().magic == kRingMagic && ring().incompatible_features == 0;
   if (works_) arm();
 }

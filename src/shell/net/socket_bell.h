@@ -6,18 +6,19 @@
 #include <atomic>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "net/fd.h"
 
 namespace tidegate {
 
-// Shows any thread, without a system call, that a datagram has come to a socket which another thread reads.
+// Shows any thread, without a system call, that a datagram has come to sockets which another thread reads.
 // The kernel rings it as it queues the datagram, whether or not the reader runs: it is the ring of
 // completions of a poll made with io_submit(2), which is mapped into the process. io_uring would not do, as
 // it posts a poll's completion only when the thread that asked for it runs.
 class SocketBell {
  public:
-  explicit SocketBell(const Fd& socket);
+  explicit SocketBell(std::span<const int> sockets);
   SocketBell(const SocketBell&) = delete;
   SocketBell& operator=(const SocketBell&) = delete;
   ~SocketBell();

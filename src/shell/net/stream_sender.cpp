@@ -33,6 +33,11 @@ bool is_connected(const Fd& socket) {
   return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) == 0;
 }
 
+bool has_delivered(const Fd& socket) {
+  int unacknowledged = 0;
+  return ioctl(socket.get(), SIOCOUTQ, &unacknowledged) != 0 || unacknowledged == 0;
+}
+
 std::optional<tcp_info> info_of(const Fd& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -46,8 +51,9 @@ StreamSender::~StreamSender() {
   while (!streams_.empty()) drop(streams_.begin()->first);
 }
 
-bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame) {
-  Stream* const stream = stream_to(to, address);
+bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame,
+                         const std::optional<Endpoint>& former) {
+  Stream* const stream = stream_to(to, address, former);
   if (stream == nullptr) return false;
   if (stream->queued_bytes > (queued_bytes_ > kTotalQueueBytes ? kShortQueueBytes : kPeerQueueBytes))
     return false;
@@ -94,13 +100,17 @@ void StreamSender::drop_idle(Instant now) {
   }
 }
 
-StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address) {
+StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address,
+                                              const std::optional<Endpoint>& former) {
   if (const auto found = streams_.find(to); found != streams_.end()) {
     Stream& stream = found->second;
     if (!stream.established) stream.established = is_connected(stream.socket);
     const Duration patience = kConnectPatience + (stream.established ? kStallPatienceMs * 1ms : 0ms);
     const bool hopeful = stream.is_proven() || local_now() < stream.opened + patience;
     if (hopeful && stream.address == address) return &stream;
+    if (stream.is_proven() && stream.address == former &&
+        (stream.queued_bytes > 0 || !has_delivered(stream.socket)))
+      return &stream;
     drop(to);
   }
   return connect_to(to, address);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,8 +27,10 @@ class StreamSender {
   StreamSender& operator=(const StreamSender&) = delete;
   ~StreamSender();
 
-  // Returns false if the frame was dropped at once.
-  bool queue(NodeId to, const Endpoint& address, std::string frame);
+  // Returns false if the frame was dropped at once. A connection to another address is dropped, but one to
+  // `former` only once all that it held has arrived.
+  bool queue(NodeId to, const Endpoint& address, std::string frame,
+             const std::optional<Endpoint>& former = {});
 
   // Whether no connection to it has come about for a while, or its peer ceases to acknowledge.
   [[nodiscard]] bool is_failing(NodeId to) const;
@@ -59,7 +62,7 @@ class StreamSender {
     }
   };
 
-  [[nodiscard]] Stream* stream_to(NodeId to, const Endpoint& address);
+  [[nodiscard]] Stream* stream_to(NodeId to, const Endpoint& address, const std::optional<Endpoint>& former);
   [[nodiscard]] Stream* connect_to(NodeId to, const Endpoint& address);
   void insert(Stream& stream, std::size_t position, std::string frame);
   void consume(Stream& stream, std::size_t bytes);

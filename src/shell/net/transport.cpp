@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "net/clock.h"
+#include "net/local_address.h"
 #include "net/secrets.h"
 #include "wire/streams.h"
 
@@ -16,7 +17,6 @@ namespace {
 constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kLongestStamp + kFrameOverhead;
 constexpr std::size_t kBatchSize = 64;
 constexpr int kBatchesPerRound = 32;
-constexpr int kSocketBufferBytes = 4 << 20;
 constexpr std::size_t kMostDelayedFrames = 65536;
 
 // However many datagrams wait, timed work such as the owner's roll call gets its turn after this long.
@@ -32,22 +32,17 @@ constexpr Duration kSurelyUpAfter = 4s;
 // A server that has a connection may only be waiting for its disk.
 constexpr Duration kSlowestAnswer = 30s;
 
-std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
-
-std::size_t datagram_cost(const Endpoint& to, std::size_t frame_bytes) {
-  return ip_header_bytes(to) + 8 + frame_bytes;
-}
-
 // An estimate for Ethernet, as if the frame shared no segment with another.
 std::size_t stream_cost(const Endpoint& to, std::size_t frame_bytes) {
   const std::size_t segments_and_acknowledgement = frame_bytes / 1448 + 2;
-  return segments_and_acknowledgement * (ip_header_bytes(to) + 32) + 4 + frame_bytes;
+  return segments_and_acknowledgement * ((to.family() == AF_INET ? 20 : 40) + 32) + 4 + frame_bytes;
 }
 
 // Whether the message is of a kind that must not wait behind a bulk transfer or a retransmission.
 bool is_urgent(const wire::Envelope& message) {
   if (!message.has_consensus())
-    return message.has_lease() || message.has_slice() || message.has_address_check() || message.has_parcel();
+    return message.has_lease() || message.has_slice() || message.has_address_check() ||
+           message.has_path_check() || message.has_parcel();
   return !keeps_its_order(message.consensus());
 }
 
@@ -55,31 +50,23 @@ bool is_urgent(const wire::Envelope& message) {
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, TransportOptions options,
                                                            Receiver receiver, Sockets given) {
-  if (given.listener) {
-    return std::make_unique<Transport>(loop, std::move(options), std::move(receiver),
-                                       std::move(given.datagrams), std::move(given.priority),
-                                       std::move(given.listener));
+  const std::array<std::optional<Endpoint>, kNetworks> addresses{options.listen, options.second};
+  if (options.second && options.port_use == PortUse::kExclusive &&
+      has_lost_address(options.listen) != has_lost_address(*options.second))
+    options.port_use = PortUse::kAhead;
+  for (std::size_t network = 0; network < kNetworks; ++network) {
+    if (given.at(network).listener || !addresses.at(network)) continue;
+    TIDEGATE_ASSIGN(given.at(network),
+                    ControlSockets::open(options.self.role, *addresses.at(network), options.port_use));
   }
-  absl::StatusOr<Fd> listener = listen_tcp(options.listen);
-  if (!listener.ok()) return listener.status();
-  const bool is_server = options.self.role == Role::kServer;
-  TIDEGATE_ASSIGN(std::vector<Fd> sockets,
-                  bind_udp_group(Endpoint::of_socket(listener->get()), 2, options.port_use));
-  // Where the kernel cannot do that, all datagrams come to one socket, and are read between turns only.
-  const bool is_apart = is_server ? set_reminders_apart(sockets[0]) : set_replicas_apart(sockets[0]);
-  Fd priority = is_apart ? std::move(sockets[1]) : Fd();
-  enlarge_buffers(sockets[0], kSocketBufferBytes);
-  return std::make_unique<Transport>(loop, std::move(options), std::move(receiver), std::move(sockets[0]),
-                                     std::move(priority), *std::move(listener));
+  return std::make_unique<Transport>(loop, std::move(options), std::move(receiver), std::move(given));
 }
 
-Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd priority,
-                     Fd listener)
+Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Sockets sockets)
     : loop_(loop),
       options_(std::move(options)),
       receiver_(std::move(receiver)),
-      socket_(std::move(datagrams)),
-      priority_(std::move(priority)),
+      sockets_(std::move(sockets)),
       incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       incoming_priority_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       stream_sender_(loop, options_.self, options_.keys),
@@ -88,37 +75,51 @@ Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receive
       delayed_(kMostDelayedFrames),
       slow_reminders_(kMostDelayedFrames),
       random_(random_seed()) {
-  if (listener) {
-    stream_listener_.emplace(
-        loop, std::move(listener), options_.self, options_.keys,
-        [this](std::string_view bytes) { return take_frame(bytes, local_now(), Way::kStream); });
+  for (std::size_t network = 0; network < kNetworks; ++network) {
+    ControlSockets& own = sockets_.at(network);
+    if (own.listener) {
+      stream_listeners_.at(network).emplace(loop, std::move(own.listener), options_.self, options_.keys,
+                                            [this, network](std::string_view bytes) {
+                                              return take_frame(bytes, local_now(), Way::kStream, network);
+                                            });
+    }
+    if (own.datagrams)
+      loop_.watch(own.datagrams, EventLoop::Lane::kUrgent,
+                  [this, network] { read_datagrams(network, &ControlSockets::datagrams); });
+    if (own.priority) loop_.watch(own.priority, EventLoop::Lane::kUrgent, [this] { read_priority(); });
   }
-  loop_.watch(socket_, EventLoop::Lane::kUrgent, [this] { read_datagrams(socket_, incoming_); });
-  if (priority_) loop_.watch(priority_, EventLoop::Lane::kUrgent, [this] { read_priority(); });
 }
 
 Transport::~Transport() {
-  loop_.forget(socket_);
-  if (priority_) loop_.forget(priority_);
+  for (const ControlSockets& own : sockets_) {
+    if (own.datagrams) loop_.forget(own.datagrams);
+    if (own.priority) loop_.forget(own.priority);
+  }
 }
 
 std::vector<int> Transport::descriptors() const {
-  std::vector all{stream_listener_->listener().get(), socket_.get()};
-  if (priority_) all.push_back(priority_.get());
+  std::vector<int> all;
+  for (std::size_t network = 0; network < kNetworks && stream_listeners_.at(network); ++network) {
+    all.push_back(stream_listeners_.at(network)->listener().get());
+    sockets_.at(network).add_descriptors(all);
+  }
   return all;
 }
 
-// Where the kernel cannot steer datagrams, a branch only sends, from a port of its own.
+std::vector<int> Transport::reminder_sockets() const {
+  std::vector all{sockets_[0].priority.get()};
+  if (options_.second) all.push_back(sockets_[1].priority.get());
+  return all;
+}
+
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loop, Receiver receiver) {
-  TIDEGATE_ASSIGN(
-      Fd socket, priority_ ? join_udp_group(address(), options_.port_use) : bind_udp(address().with_port(0)));
-  if (priority_ && !set_replicas_apart(socket_, true))
-    return errno_status("cannot steer datagrams to a slice thread");
-  enlarge_buffers(socket, kSocketBufferBytes);
+  Sockets sockets;
+  for (std::size_t network = 0; network < kNetworks; ++network) {
+    TIDEGATE_ASSIGN(sockets.at(network), sockets_.at(network).open_branch(options_.port_use));
+  }
   has_branches_ = true;
   brief_branches();
-  auto branch =
-      std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(socket), Fd(), Fd());
+  auto branch = std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(sockets));
   branch->trunk_ = this;
   branch->follow_trunk();
   return branch;
@@ -127,12 +128,13 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loo
 void Transport::brief_branches() {
   if (!has_branches_) return;
   wire::Envelope present = stamp();
-  if (briefing_ && briefing_->keys == options_.keys && briefed_routes_ == routes_.changes() &&
+  if (briefing_ && briefing_->keys == options_.keys &&
+      briefed_routes_ == routes_.changes() + paths_.changes() &&
       briefing_->stamp.SerializeAsString() == present.SerializeAsString())
     return;
-  briefed_routes_ = routes_.changes();
-  auto briefing =
-      std::make_shared<const Briefing>(Briefing{options_.keys, routes_.settled(), std::move(present)});
+  briefed_routes_ = routes_.changes() + paths_.changes();
+  auto briefing = std::make_shared<const Briefing>(
+      Briefing{options_.keys, routes_.settled(), std::move(present), paths_.choices()});
   const std::scoped_lock lock(briefing_mutex_);
   briefing_.swap(briefing);
 }
@@ -201,7 +203,11 @@ std::vector<std::string> Transport::problems(Instant now) const {
   names.clear();
   const std::vector<NodeId> unconnected = stream_sender_.unconnected(now);
   for (const auto& [peer, asked] : unanswered_) {
-    const Duration patience = stream_listener_->is_connected(peer) ? kSlowestAnswer : kSurelyUpAfter;
+    const Duration patience =
+        std::ranges::any_of(stream_listeners_,
+                            [id = peer](const auto& each) { return each && each->is_connected(id); })
+            ? kSlowestAnswer
+            : kSurelyUpAfter;
     const Instant first = std::max(asked.first, now - routes_.heard_for(now, peer));
     if (asked.last_but_one > first && now - first >= patience && std::ranges::count(unconnected, peer) == 0)
       names += " " + to_string(peer);
@@ -209,6 +215,13 @@ std::vector<std::string> Transport::problems(Instant now) const {
   if (!names.empty())
     lines.push_back("heard by " + to_string(options_.self) +
                     ", but their usage does not come by TCP:" + names);
+  for (std::size_t network = 0; network < kNetworks; ++network) {
+    names.clear();
+    for (const NodeId peer : paths_.failing(now, network)) names += " " + to_string(peer);
+    if (!names.empty())
+      lines.push_back(std::string(network == 0 ? "the first" : "the second") +
+                      " control network fails between " + to_string(options_.self) + " and:" + names);
+  }
   return lines;
 }
 
@@ -243,20 +256,24 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
                           ? seal_packed(options_.keys, options_.self, to, *packed)
                           : seal_frame(options_.keys, options_.self, to, message, kControlVersion, added);
   if (message.has_feed()) bypass_stream(to, message.feed(), frame, level_from_wire(added.level()));
-  const std::optional<Routes::Route> route = routes_.find(local_now(), to);
+  const Instant now = local_now();
+  const std::optional<Routes::Route> route = route_to(now, to);
   if (!route) {
     ++counters_.messages_shed;
     return;
   }
-  const Endpoint& address = route->address;
+  const Paths::Choice path = choose_path(now, to, *route, message);
+  const Endpoint& address = path.streams == 1 ? *route->second : route->address;
   const std::size_t size = frame.size();
   if (is_urgent(message) && size <= kLongestDatagram) {
     if (route->perhaps) queue_datagram(*route->perhaps, frame);
-    counters_.bytes_sent += datagram_cost(address, size);
-    queue_datagram(address, std::move(frame));
+    if (path.copies(message) && route->second) send_datagram(1 - path.datagrams, to, *route, frame);
+    send_datagram(path.datagrams, to, *route, std::move(frame));
   } else if (trunk_ != nullptr) {
     return trunk_->loop_.post([trunk = trunk_, to, message] { trunk->transmit(to, message); });
-  } else if (size <= kLongestStreamFrame && stream_sender_.queue(to, address, std::move(frame))) {
+  } else if (size <= kLongestStreamFrame &&
+             stream_sender_.queue(to, address, std::move(frame),
+                                  path.datagrams == 0 && !path.is_blind ? route->second : std::nullopt)) {
     counters_.bytes_sent += stream_cost(address, size);
     if (to.role == Role::kServer && message.telemetry().question().has_statements()) {
       Questions& asked = unanswered_.try_emplace(to, Questions{.first = local_now()}).first->second;
@@ -273,20 +290,17 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
 void Transport::bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& frame,
                               Level level) {
   const Instant now = local_now();
-  const std::optional<Routes::Route> route = routes_.find(now, to);
+  const std::optional<Routes::Route> route = route_to(now, to);
   const bool is_request = message.has_delta_request() || message.has_chunk_request();
   if (route && !stream_sender_.is_failing(to) && (is_request || !bypassing_.contains(to))) return;
   if (frame.size() > Parcels::kPartBytes) {
     if (route && level >= kSecondLevel) parcels_.post(now, to, frame);
     return;
   }
-  const auto send_to = [&](const Endpoint& address) {
-    counters_.bytes_sent += datagram_cost(address, frame.size());
-    queue_datagram(address, frame);
-  };
-  if (route) send_to(route->address);
+  if (route) send_datagram(route->second ? paths_.choice(to).datagrams : 0, to, *route, frame);
   // Any process of the region may be asked for changes, and those may say that it is the node by now.
-  if (const std::optional<Endpoint> stray = routes_.stray(now, to); stray && is_request) send_to(*stray);
+  if (const std::optional<Endpoint> stray = routes_.stray(now, to); stray && is_request)
+    send_datagram(0, to, {*stray}, frame);
 }
 
 void Transport::queue_datagram(const Endpoint& to, std::string frame) {
@@ -303,7 +317,7 @@ void Transport::flush() {
 }
 
 void Transport::flush_datagrams() {
-  for (DatagramSender* const sender : {&sender_, &other_family_sender_}) {
+  for (DatagramSender* const sender : {&sender_, &second_sender_, &other_family_sender_}) {
     sender->flush();
     counters_.messages_shed += sender->take_lost();
   }
@@ -311,34 +325,40 @@ void Transport::flush_datagrams() {
 
 // In this order, so that a reminder which is being read shows in one or the other.
 bool Transport::has_priority_input() const {
-  pollfd input{.fd = priority_.get(), .events = POLLIN};
-  return poll(&input, 1, 0) != 0 || reading_priority_;
+  std::array<pollfd, kNetworks> inputs{
+      {{sockets_[0].priority.get(), POLLIN}, {sockets_[1].priority.get(), POLLIN}}};
+  return poll(inputs.data(), inputs.size(), 0) != 0 || reading_priority_;
 }
 
 void Transport::read_priority() {
   reading_priority_ = true;
-  read_datagrams(priority_, incoming_priority_);
+  for (std::size_t network = 0; network < kNetworks; ++network)
+    read_datagrams(network, &ControlSockets::priority);
   reading_priority_ = false;
 }
 
-void Transport::read_datagrams(const Fd& socket, DatagramBatch& batch) {
+void Transport::read_datagrams(std::size_t network, Fd ControlSockets::* socket) {
+  if (!(sockets_.at(network).*socket)) return;
+  const bool is_priority = socket == &ControlSockets::priority;
+  DatagramBatch& batch = is_priority ? incoming_priority_ : incoming_;
   follow_trunk();
   const Instant end = local_now() + kLongestRead;
   for (int round = 0; round < kBatchesPerRound; ++round) {
-    const std::span<const std::string_view> datagrams = batch.read(socket);
+    const std::span<const std::string_view> datagrams = batch.read(sockets_.at(network).*socket);
     // Otherwise a server whose clock has stood still would answer these by pledges that have long run out.
-    if (&socket != &priority_ && priority_ && has_priority_input()) read_priority();
+    if (!is_priority && sockets_[0].priority && has_priority_input()) read_priority();
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
-      const std::optional<NodeId> sender = take_frame(datagrams[i], now, Way::kDatagram);
-      if (sender) hear(now, *sender, batch.sender(i), /*may_be_old=*/nonce_.has_value());
+      const std::optional<NodeId> sender = take_frame(datagrams[i], now, Way::kDatagram, network);
+      if (sender && network == 0) hear(now, *sender, batch.sender(i), /*may_be_old=*/nonce_.has_value());
     }
-    if (!batch.was_full() || (&socket != &priority_ && local_now() >= end)) break;
+    if (!batch.was_full() || (!is_priority && local_now() >= end)) break;
   }
   flush_datagrams();
 }
 
-std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now, Way way) {
+std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now, Way way,
+                                            std::optional<std::size_t> network) {
   const std::optional<Frame> frame = open_frame(options_.keys, options_.self, bytes);
   if (!frame || !versions_.admits(now, *frame)) {
     ++counters_.messages_refused;
@@ -351,10 +371,16 @@ std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now,
     if (way == Way::kDatagram) bypassing_.insert(frame->sender);
   }
   if (frame->is_reminder() && is_cut(frame->sender, options_.self)) return frame->sender;
-  const std::optional<Duration> delay = options_.faults == nullptr || frame->is_reminder()
-                                            ? 0ns
-                                            : options_.faults->cross(frame->sender, options_.self, random_);
+  std::optional<Duration> delay = options_.faults == nullptr || frame->is_reminder()
+                                      ? 0ns
+                                      : options_.faults->cross(frame->sender, options_.self, random_);
+  if (delay && network && options_.second && options_.faults != nullptr && !frame->is_reminder()) {
+    const std::optional<Duration> more =
+        options_.faults->cross_on(*network, frame->sender, options_.self, random_);
+    delay = more ? *delay + *more : more;
+  }
   if (!delay || frame->payload.empty()) return frame->sender;
+  if (network && way == Way::kDatagram) paths_.note_arrival(now, frame->sender, *network);
   if (*delay == 0ns) {
     arrive(*frame, now);
   } else if (!delayed_.push(now + *delay, *frame)) {
@@ -377,7 +403,8 @@ void Transport::deliver_waiting(Duration longest) {
   const Instant end = local_now() + longest;
   deliver_for_a_turn();
   for (Instant now = local_now(); now < end && next_deadline() <= now; now = local_now()) {
-    read_datagrams(socket_, incoming_);
+    for (std::size_t network = 0; network < kNetworks; ++network)
+      read_datagrams(network, &ControlSockets::datagrams);
     deliver_for_a_turn();
   }
 }
@@ -397,8 +424,9 @@ void Transport::deliver_for_a_turn() {
   const Instant turn_end = local_now() + kTurnLength;
   while (slices_.first_time() != kNever) {
     deliver(slices_.pop().frame());
-    if (local_now() >= turn_end) return;
+    if (local_now() >= turn_end) break;
   }
+  paths_.tick(start);  // Last, as an answer may have been waiting.
 }
 
 void Transport::deliver(const Frame& frame) {
@@ -413,7 +441,10 @@ void Transport::deliver(const Frame& frame) {
   ++counters_.messages_received;
   if (message.has_address_check()) return on_address_check(frame.sender, message.address_check());
   if (message.has_parcel()) return on_parcel(frame.sender, message.parcel());
-  receiver_(local_now(), frame.sender, message);
+  if (message.has_path_check()) return on_path_check(frame.sender, message.path_check());
+  const Instant now = local_now();
+  paths_.note_received(now, frame.sender, message);
+  receiver_(now, frame.sender, message);
 }
 
 void Transport::on_parcel(NodeId from, const wire::Parcel& parcel) {

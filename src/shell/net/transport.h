@@ -15,6 +15,7 @@
 
 #include "absl/status/statusor.h"
 #include "base/level.h"
+#include "net/control_sockets.h"
 #include "net/datagram_batch.h"
 #include "net/datagram_sender.h"
 #include "net/delta_packer.h"
@@ -28,6 +29,7 @@
 #include "net/stream_sender.h"
 #include "net/version_watch.h"
 #include "wire/outbox.h"
+#include "wire/paths.h"
 
 namespace tidegate {
 
@@ -37,6 +39,7 @@ struct TransportOptions {
   Keyring keys;
   PortUse port_use = PortUse::kExclusive;
   const Faults* faults = nullptr;  // Only in a loopback cluster.
+  std::optional<Endpoint> second;  // To listen at as well, on another network.
 };
 
 struct TransportCounters {
@@ -71,23 +74,20 @@ struct TransportCounters {
 // An allocator's slice threads each have a *branch* of its transport, the *trunk*. A branch has a socket of
 // its own on the same port, and the first gets all slice messages. A branch has no connections, and
 // takes keys, addresses and the stamp from the trunk.
+//
+// A node with a second address has all these sockets twice. Its Paths choose between them.
 class Transport final : public Outbox {
  public:
   using Receiver = std::function<void(Instant now, NodeId from, const wire::Envelope& message)>;
   using Stamper = std::function<void(wire::Envelope& stamp)>;
 
-  struct Sockets {
-    Fd listener;
-    Fd datagrams;
-    Fd priority;  // There may be none.
-  };
+  using Sockets = std::array<ControlSockets, kNetworks>;
 
-  // It binds its port, unless it is given the sockets of the node's last process.
+  // It binds each port for which it is not given the sockets of the node's last process.
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
                                                                        Receiver receiver, Sockets given = {});
-  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Fd datagrams, Fd priority,
-            Fd listener);
+  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Sockets sockets);
   ~Transport() override;
 
   // For the thread of `loop`, which must not run yet. Branches are numbered from 0, and must end before their
@@ -98,6 +98,9 @@ class Transport final : public Outbox {
   void set_address(NodeId node, const Endpoint& address) { routes_.list(node, address); }
   void suggest_address(NodeId node, const Endpoint& address) { routes_.state(node, address); }
   void recall_address(NodeId node, const Endpoint& address) { routes_.recall(node, address); }
+  void pair_addresses(NodeId node, const Endpoint& first, const Endpoint& second) {
+    routes_.pair(node, first, second);
+  }
 
   // The nodes that have been found at a suggested address instead, since the last call.
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
@@ -124,26 +127,29 @@ class Transport final : public Outbox {
   void deliver_waiting(Duration longest = kTurnLength);
   [[nodiscard]] Instant next_deadline() const {
     return std::min({slices_.first_time(), delayed_.first_time(), slow_reminders_.first_time(),
-                     parcels_.next_deadline()});
+                     parcels_.next_deadline(), paths_.next_deadline()});
   }
 
   // On a server, any thread can see at little cost whether a reminder has come that is not yet delivered. The
   // loop reads that socket too.
   [[nodiscard]] bool has_reminders() const { return has_priority_input(); }
   void read_reminders() { read_priority(); }
-  [[nodiscard]] const Fd& reminder_socket() const { return priority_; }
+  [[nodiscard]] std::vector<int> reminder_sockets() const;
 
   // A trunk's, in the order of the Sockets.
   [[nodiscard]] std::vector<int> descriptors() const;
 
   [[nodiscard]] const TransportCounters& counters() const { return counters_; }
   [[nodiscard]] Instant frame_arriving_at() const {
-    return std::max(parcels_.arriving_at(),
-                    stream_listener_ ? stream_listener_->frame_arriving_at() : kLongAgo);
+    const auto of = [](const auto& listener) { return listener ? listener->frame_arriving_at() : kLongAgo; };
+    return std::max({parcels_.arriving_at(), of(stream_listeners_[0]), of(stream_listeners_[1])});
   }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
   [[nodiscard]] std::vector<std::string> problems(Instant now) const;
-  [[nodiscard]] Endpoint address() const { return Endpoint::of_socket(socket_.get()); }
+  [[nodiscard]] const Paths& paths() const { return paths_; }
+  [[nodiscard]] Endpoint address(std::size_t network = 0) const {
+    return Endpoint::of_socket(sockets_.at(network).datagrams.get());
+  }
 
  private:
   // What a trunk tells its branches.
@@ -151,6 +157,7 @@ class Transport final : public Outbox {
     Keyring keys;
     Routes routes;
     wire::Envelope stamp;
+    std::map<NodeId, Paths::Choice> choices;
   };
 
   // When a server has been asked for its usage, since it last sent any.
@@ -167,12 +174,19 @@ class Transport final : public Outbox {
   void hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old);
   void on_address_check(NodeId from, const wire::AddressCheck& check);
   void on_parcel(NodeId from, const wire::Parcel& parcel);
+  void on_path_check(NodeId from, const wire::PathCheck& check);
+  void send_path_check(NodeId to, const wire::PathCheck& check);
   void transmit(NodeId to, const wire::Envelope& message);
+  [[nodiscard]] std::optional<Routes::Route> route_to(Instant now, NodeId node) const;
+  [[nodiscard]] Paths::Choice choose_path(Instant now, NodeId to, const Routes::Route& route,
+                                          const wire::Envelope& message);
+  void send_datagram(std::size_t network, NodeId to, const Routes::Route& route, std::string frame);
   void bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& frame, Level level);
   [[nodiscard]] bool has_priority_input() const;
   void read_priority();
-  void read_datagrams(const Fd& socket, DatagramBatch& batch);
-  std::optional<NodeId> take_frame(std::string_view bytes, Instant now, Way way);
+  void read_datagrams(std::size_t network, Fd ControlSockets::* socket);
+  std::optional<NodeId> take_frame(std::string_view bytes, Instant now, Way way,
+                                   std::optional<std::size_t> network = {});
   void arrive(const Frame& frame, Instant now);
   void deliver_for_a_turn();
   void deliver(const Frame& frame);
@@ -189,17 +203,18 @@ class Transport final : public Outbox {
   TransportCounters counters_;
   VersionWatch versions_;
 
-  Fd socket_;
-  Fd priority_;
+  Sockets sockets_;
+  Paths paths_{std::bind_front(&Transport::send_path_check, this)};
   std::atomic<bool> reading_priority_ = false;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;
   DatagramBatch incoming_priority_;
-  DatagramSender sender_{socket_};
+  DatagramSender sender_{sockets_[0].datagrams};
+  DatagramSender second_sender_{sockets_[1].datagrams};
   DatagramSender other_family_sender_{other_family_};
   DeltaPacker packer_;
   StreamSender stream_sender_;
-  std::optional<StreamListener> stream_listener_;
+  std::array<std::optional<StreamListener>, kNetworks> stream_listeners_;
   Parcels parcels_;
   std::set<NodeId> bypassing_;  // Those whose last message of the feed was a datagram.
   std::map<NodeId, Questions> unanswered_;
@@ -208,7 +223,7 @@ class Transport final : public Outbox {
   bool has_branches_ = false;   // Of a trunk.
   std::mutex briefing_mutex_;   // A trunk holds it to replace its briefing, and a branch to read that.
   std::shared_ptr<const Briefing> briefing_;  // The last that it gave, or took.
-  std::uint64_t briefed_routes_ = 0;
+  std::uint64_t briefed_routes_ = 0;          // The changes of routes and of paths, added up.
 
   FrameQueue slices_;          // By when each arrived.
   FrameQueue delayed_;         // By when each is due. Only link faults put any here.

@@ -88,7 +88,7 @@ absl::Status serve(const Program& program, Attachment& attachment, std::vector<T
   TableLoan table(program, host.node().addresses());
   std::deque<TapPort> ports;
   for (Taps& own : taps) ports.emplace_back(own, host, kernel);
-  TIDEGATE_TRY(kernel.watch_reminders(host.reminders().socket()));
+  for (const int socket : host.reminders().sockets()) TIDEGATE_TRY(kernel.watch_reminders(socket));
   const auto rule_out_pause = std::bind_front(&Reminders::rule_out_pause, &host.reminders());
   kernel.turn(rule_out_pause);
   const std::jthread settling = inherit();

@@ -44,9 +44,9 @@ bool GracePeriod::has_ended() const {
   return std::ranges::all_of(busy_, [](const auto& busy) { return busy.first->steps.load() != busy.second; });
 }
 
-absl::Status KernelCores::watch_reminders(const Fd& socket) const {
+absl::Status KernelCores::watch_reminders(int socket) const {
   const int filter = program_.reminder_filter.get();
-  if (setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_BPF, &filter, sizeof filter) != 0)
+  if (setsockopt(socket, SOL_SOCKET, SO_ATTACH_BPF, &filter, sizeof filter) != 0)
     return errno_status("cannot let the kernel watch for reminders");
   return absl::OkStatus();
 }

@@ -40,7 +40,7 @@ class KernelCores : public KernelPath {
   }
 
   // From now on, the cores pass nothing while a datagram on this socket is unread.
-  [[nodiscard]] absl::Status watch_reminders(const Fd& socket) const;
+  [[nodiscard]] absl::Status watch_reminders(int socket) const;
 
   // Call it in every turn. `trusts_clock` must look at the wall
   // clock, and also read the reminders if it is told that some have come.

@@ -40,7 +40,8 @@ struct Header {
 
 inline constexpr const char* kAtOnce = "at once";
 
-// The places of the descriptors that go with kEstate. The last may be missing.
+// The places of the descriptors that go with kEstate. From kControlListener on, they are the
+// ControlSockets of each network, some of which may be missing.
 enum Belongings : std::uint8_t {
   kEstateFile,
   kProcess,     // See pidfd_open(2).
@@ -49,7 +50,7 @@ enum Belongings : std::uint8_t {
   kControlListener,
   kControlDatagrams,
   kReminders,
-  kBelongings,
+  kBelongings = kControlListener + 6,
 };
 
 struct Message {

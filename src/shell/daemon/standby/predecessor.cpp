@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "lease/terms.h"
 #include "net/clock.h"
+#include "net/local_address.h"
 #include "net/socket.h"
 #include "store/snapshot_file.h"
 
@@ -91,6 +92,7 @@ void Predecessor::take(Message& message, const RegionFile& file, const RegionFil
     estate_ = SharedEstate(std::move(message.descriptors[kEstateFile]));
     if (estate_) belongings_ = std::move(message.descriptors);
     belongings_.resize(kBelongings);
+    second_control_ = entry.second_control;
   }
   is_fed_ |= message.envelope.has_feed();
   if (message.envelope.has_feed() && host.node().admits(local_now(), message.node(), message.envelope))
@@ -172,9 +174,20 @@ absl::Status Predecessor::ask_to_stop(const RegionFile& file, const RegionFile::
 absl::Status Predecessor::check_ports(const RegionFile::Server& entry, const Region& region) const {
   TIDEGATE_ASSIGN(const Endpoint control, Endpoint::resolve(entry.control));
   TIDEGATE_ASSIGN(const Endpoint health, Endpoint::resolve(entry.health));
-  const absl::StatusOr<Fd> streams = listen_tcp(control);
+  const bool is_ahead =
+      entry.second_control && has_lost_address(control) != has_lost_address(*entry.second_control);
+  const PortUse use = is_ahead ? PortUse::kAhead : PortUse::kExclusive;
+  if (const auto& second = entry.second_control) {
+    const bool is_held = std::ranges::any_of(belongings_, [&](const Fd& socket) {
+      return socket && Endpoint::of_socket(socket.get()) == *second;
+    });
+    if (!is_held)
+      TIDEGATE_TRY(estate_ ? bind_udp(*second, use).status()
+                           : check_bound(bind_udp(*second, use), *second, nullptr));
+  }
+  const absl::StatusOr<Fd> streams = listen_tcp(control, use);
   TIDEGATE_TRY(check_bound(streams, control, addresses_ ? &addresses_->control : nullptr));
-  TIDEGATE_TRY(check_bound(bind_udp(control), control, addresses_ ? &addresses_->control : nullptr));
+  TIDEGATE_TRY(check_bound(bind_udp(control, use), control, addresses_ ? &addresses_->control : nullptr));
   TIDEGATE_TRY(check_bound(listen_tcp(health), health, addresses_ ? &addresses_->health : nullptr));
   const auto listed = std::ranges::find(region.servers, entry.id, &RosterEntry::id);
   if (!streams.ok() || (listed != region.servers.end() && listed->address == control.to_string()))
@@ -236,8 +249,10 @@ absl::Status Predecessor::start(const RegionFile& file, ServerHost& host, const 
   const bool has_handover =
       estate.can_hand_over && its_now() < estate.noted_at.load() + kLeaseLength + kGraceLength;
   if (!has_handover) await_disk({});  // Its record of an outage may be half written.
-  Transport::Sockets control{std::move(belongings_[kControlListener]),
-                             std::move(belongings_[kControlDatagrams]), std::move(belongings_[kReminders])};
+  const std::span sockets = std::span(belongings_).subspan(kControlListener);
+  Transport::Sockets control{ControlSockets::pick(sockets, Endpoint::of_socket(sockets[0].get()))};
+  if (second_control_) control[1] = ControlSockets::pick(sockets, *second_control_);
+  belongings_.resize(kControlListener);
   return host.start(
       file, faults,
       {std::move(control), std::move(belongings_[kHealthListener]), estate.is_ready && has_handover});

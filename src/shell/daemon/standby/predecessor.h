@@ -77,6 +77,7 @@ class Predecessor final : public Outbox {
 
   SharedEstate estate_;  // Empty unless this process can take over at any moment.
   std::vector<Fd> belongings_;
+  std::optional<Endpoint> second_control_;  // This process's, which may differ from the old one's.
   Vigil vigil_;
   Instant next_look_ = kLongAgo;
   unsigned stalls_ = 0;

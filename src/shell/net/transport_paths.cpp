@@ -1,0 +1,72 @@
+// The part of the Transport that chooses between two networks.
+#include "net/clock.h"
+#include "net/transport.h"
+
+namespace tidegate {
+namespace {
+
+constexpr std::size_t kUdpHeaderBytes = 8;
+
+std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
+
+}  // namespace
+
+std::optional<Routes::Route> Transport::route_to(Instant now, NodeId node) const {
+  std::optional<Routes::Route> route = routes_.find(now, node);
+  if (route && route->second && (!options_.second || options_.second->family() != route->second->family()))
+    route->second.reset();
+  return route;
+}
+
+Paths::Choice Transport::choose_path(Instant now, NodeId to, const Routes::Route& route,
+                                     const wire::Envelope& message) {
+  if (!route.second || to == options_.self) return {.is_blind = false};
+  if (message.has_path_check()) return {.datagrams = message.path_check().is_on_second(), .is_blind = false};
+  if (trunk_ == nullptr) {
+    paths_.note_sent(now, to, message);
+    return paths_.choice(to);
+  }
+  if (Paths::is_repeat(message))
+    trunk_->loop_.post([trunk = trunk_, to] { trunk->paths_.suspect(local_now(), to); });
+  const auto found = briefing_->choices.find(to);
+  return found == briefing_->choices.end() ? Paths::Choice{} : found->second;
+}
+
+void Transport::send_datagram(std::size_t network, NodeId to, const Routes::Route& route, std::string frame) {
+  if (options_.second && options_.faults != nullptr && options_.faults->is_cut_on(network, options_.self, to))
+    return;
+  const Endpoint& address = network == 0 ? route.address : *route.second;
+  counters_.bytes_sent += ip_header_bytes(address) + kUdpHeaderBytes + frame.size();
+  network == 0 ? queue_datagram(address, std::move(frame)) : second_sender_.add(address, std::move(frame));
+}
+
+void Transport::send_path_check(NodeId to, const wire::PathCheck& check) {
+  if (const std::optional<Routes::Route> route = route_to(local_now(), to); !route || !route->second) return;
+  wire::Envelope message;
+  *message.mutable_path_check() = check;
+  for (std::size_t i = 0; i < kNetworks && !check.is_answer(); ++i)
+    message.mutable_path_check()->add_addresses(address(i).to_string());
+  transmit(to, message);
+}
+
+void Transport::on_path_check(NodeId from, const wire::PathCheck& check) {
+  const Instant now = local_now();
+  if (!options_.second) {
+    wire::Envelope answer;
+    answer.mutable_path_check()->set_is_answer(true);
+    answer.mutable_path_check()->add_addresses(address().to_string());
+    if (!check.is_answer()) transmit(from, answer);
+    return;
+  }
+  if (!check.addresses().empty()) {
+    std::array<std::optional<Endpoint>, kNetworks> named;
+    for (int i = 0; i < std::min<int>(check.addresses_size(), kNetworks); ++i) {
+      if (const auto address = Endpoint::parse(check.addresses(i)); address.ok()) named.at(i) = *address;
+    }
+    if (!named[0] || !routes_.hear_pair(now, from, *named[0], named[1], !check.is_on_second())) return;
+  }
+  const std::optional<Routes::Route> route = route_to(now, from);
+  route && route->second ? paths_.on_check(now, from, check) : paths_.forget(from);
+}
+
+}  // namespace tidegate
