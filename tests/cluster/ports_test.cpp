@@ -122,14 +122,17 @@ TEST_F(Ports, RecordedMessagesDoNoHarmWhenReplayedCutShortOrRedirected) {
   fault({"start", "all"});
   ASSERT_TRUE(set_cap(Rate{30'000'000}));
   for (const auto& [node, port] : control_ports()) {
+    // One that names a peer without a session is shed, as that peer may have missed a restart.
+    const auto turned_away = [this, at = node] {
+      const NodeCounters counters = gauges(at).counters;
+      return counters.control_messages_refused + counters.control_messages_shed;
+    };
+    const std::size_t expected = turned_away() + 2 * recorded.size();
     for (const std::string& frame : recorded) {
       send_datagram(port, frame);
       send_datagram(port, frame.substr(0, random() % frame.size()));
     }
-    const NodeId at = node;
-    const std::size_t expected = recorded.size() * (node == receiver ? 1 : 2);
-    EXPECT_TRUE(
-        wait_until(kPatience, [&] { return gauges(at).counters.control_messages_refused == expected; }));
+    EXPECT_TRUE(wait_until(kPatience, [&] { return turned_away() == expected; })) << to_string(node);
   }
   EXPECT_EQ(api->get_group("acme").value().definition, group_with_cap(Rate{30'000'000}));
   expect_full_service();

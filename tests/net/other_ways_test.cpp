@@ -92,14 +92,14 @@ TEST_F(MovedNode, IsFoundByAnAllocatorWhoseFileLacksItIfAnotherHasFoundIt) {
 
 TEST_F(TransportTest, AStreamThatHasStalledIsStillFailingOnceItsConnectionIsGone) {
   EventLoop own_loop;
-  const Keyring keys = key_of('k');
-  StreamSender sender(own_loop, kLeft, keys);
+  Sessions sessions(kLeft, key_of('k'));
+  StreamSender sender(own_loop, sessions);
   const auto turn = [&] {
     sender.flush();
     own_loop.run_once(local_now() + 1ms);
   };
   ASSERT_TRUE(run_until([&] {
-    sender.queue(kRight, right->address(), seal_frame(keys, kLeft, kRight, feed_message()));
+    sender.queue(kRight, right->address(), feed_message().SerializeAsString());
     turn();
     return !arrivals.empty();
   }));

@@ -77,6 +77,9 @@ absl::Status clear_directory(const ClusterLayout& layout) {
     }
     remove_all(path);
   }
+  // They would be of the last cluster's key.
+  for (std::uint16_t index = 0; exists(mark) && index < kMaxNodeIndex; ++index)
+    remove(layout.dir / (to_string(server_id(index)) + ".key"));
   return write_private_file(mark, "");
 }
 

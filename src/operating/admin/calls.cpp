@@ -46,6 +46,14 @@ http::Handler handler(const NodeLink& link, Action action,
   };
 }
 
+absl::StatusOr<NodeId> node_in(const http::Request& request, Role role) {
+  const std::string& text = request.path_parameters.at("id");
+  const auto id = parse_node_id(text);
+  if (id && id->role == role) return *id;
+  return absl::InvalidArgumentError(
+      fmt::format("id: {} is not a name like {}", excerpt(text), to_string(NodeId{role, 3})));
+}
+
 absl::Status check_no_body(const http::Request& request) {
   std::string text = request.body;
   std::erase_if(text, absl::ascii_isspace);

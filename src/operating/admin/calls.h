@@ -26,6 +26,9 @@ using Action = std::function<absl::Status(const NodeLink&, const http::Request&,
 // It allows `{}` and `null`, which some clients send for want of a body.
 [[nodiscard]] absl::Status check_no_body(const http::Request& request);
 
+// The node that the path names as `id`.
+[[nodiscard]] absl::StatusOr<NodeId> node_in(const http::Request& request, Role role);
+
 using http::parse_number;
 
 // Whether the route honours If-Match and If-None-Match. A write must not go ahead as if it had.

@@ -5,7 +5,6 @@
 
 #include "admin/calls.h"
 #include "admin/routes.h"
-#include "base/excerpt.h"
 #include "base/status.h"
 #include "config/state/machine.h"
 #include "lease/voter/reachability.h"
@@ -17,14 +16,6 @@ namespace {
 
 using http::Reply;
 using http::Request;
-
-absl::StatusOr<NodeId> node_in(const Request& request, Role role) {
-  const std::string& text = request.path_parameters.at("id");
-  const auto id = parse_node_id(text);
-  if (id && id->role == role) return *id;
-  return absl::InvalidArgumentError(
-      fmt::format("id: {} is not a name like {}", excerpt(text), to_string(NodeId{role, 3})));
-}
 
 struct Newcomer {
   std::string address;

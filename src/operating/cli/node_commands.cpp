@@ -53,10 +53,11 @@ CLI::App& add_node_command(CLI::App& app, const char* name, const char* purpose,
 
 absl::Status init(const RegionFile& file, NodeId self) {
   TIDEGATE_ASSIGN(const auto created, prepare_founding(file, self));
-  for (const std::filesystem::path& secret : created) {
-    fmt::print("Created {}. Copy it to {}.\n", secret.string(),
-               secret == file.key_file ? "every node" : "every allocator");
-  }
+  for (const std::filesystem::path& secret : created)
+    fmt::print("Created {}. Copy it to every allocator.\n", secret.string());
+  TIDEGATE_ASSIGN(const std::filesystem::path keys, write_server_keys(file));
+  fmt::print("Wrote the servers' keys to {}. Copy each to its own server, beside the region file.\n",
+             keys.string());
   fmt::print("{} will create a region of {} server(s) and {} allocator(s) when it starts.\n", to_string(self),
              file.servers.size(), file.allocators.size());
   return absl::OkStatus();

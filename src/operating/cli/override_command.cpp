@@ -16,6 +16,7 @@
 #include "commands/output.h"
 #include "commands/target.h"
 #include "commands/text_table.h"
+#include "daemon/key_files.h"
 #include "daemon/override_route.h"
 #include "daemon/region_file.h"
 #include "http/connection.h"
@@ -36,10 +37,15 @@ struct Arguments {
   std::string span = "1h";
 };
 
-struct Order {
-  Override override;
-  Keyring keys;
-};
+// A server that has its own key takes an order under no other. The cluster key can make that one.
+absl::StatusOr<Keyring> keys_for(const RegionFile& file, NodeId server, const Json& serial) {
+  absl::StatusOr<Keyring> cluster = Keyring::load(file.key_file);
+  if (!serial.is_number_unsigned()) return cluster;
+  if (!cluster.ok() || !cluster->has_cluster_key())
+    return load_keys(file.key_file, own_key_file(file, server), server);
+  TIDEGATE_ASSIGN(const std::string own, cluster->issue({server, serial.get<KeySerial>()}));
+  return Keyring::parse(own);
+}
 
 // A server that listens everywhere is called where its control port is.
 absl::StatusOr<std::string> health_url(const RegionFile::Server& server) {
@@ -57,31 +63,32 @@ absl::StatusOr<Json> call(http::Connection& connection, const http::Request& req
   return answer;
 }
 
-absl::StatusOr<Json> visit(const RegionFile::Server& server, const std::optional<Order>& order) {
+absl::StatusOr<Json> visit(const RegionFile& file, const RegionFile::Server& server,
+                           const std::optional<Override>& order) {
   TIDEGATE_ASSIGN(const std::string url, health_url(server));
   TIDEGATE_ASSIGN(const auto connection, http::Connection::create(url, {.allow_plain_http = true}));
   TIDEGATE_ASSIGN(Json state, call(*connection, {.method = "GET", .path = kOverridePath}, server.id));
   if (!order) return state;
-  const std::string body = Json{
-      {"mode", to_string(order->override.mode)},
-      {"seconds", order->override.left / 1s},
-      {"challenge",
-       state["challenge"]}}.dump();
+  TIDEGATE_ASSIGN(const Keyring keys, keys_for(file, server.id, state["key_serial"]));
+  const std::string body =
+      Json{{"mode", to_string(order->mode)}, {"seconds", order->left / 1s}, {"challenge", state["challenge"]}}
+          .dump();
   return call(*connection,
               {.method = "PUT",
                .path = kOverridePath,
-               .headers = {{kSignatureHeader, sign_override(order->keys, body)}},
+               .headers = {{kSignatureHeader, sign_override(keys, body)}},
                .body = body},
               server.id);
 }
 
 // Many of them may be dead, so they are called side by side.
-Json visit_all(const std::vector<RegionFile::Server>& servers, const std::optional<Order>& order) {
+Json visit_all(const RegionFile& file, const std::vector<RegionFile::Server>& servers,
+               const std::optional<Override>& order) {
   std::vector<Json> answers(servers.size());
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
     for (std::size_t i = next++; i < servers.size(); i = next++) {
-      const absl::StatusOr<Json> state = visit(servers[i], order);
+      const absl::StatusOr<Json> state = visit(file, servers[i], order);
       answers[i] =
           state.value_or(Json{{"server", to_string(servers[i].id)}, {"error", message_of(state.status())}});
       answers[i].erase("challenge");
@@ -107,7 +114,7 @@ void add_unlisted(Json& answers) {
 
 std::string describe(const Json& answers) {
   using commands::cell;
-  TextTable rows{{"SERVER", "OVERRIDE", "LAPSES IN", "LEASE", "READY", "VERSION", "POLICY IN USE"}};
+  TextTable rows{{"SERVER", "OVERRIDE", "LAPSES IN", "LEASE", "READY", "VERSION", "POLICY IN USE", "KEY"}};
   std::string errors;
   for (Json answer : answers) {
     if (answer.contains("error")) {
@@ -117,7 +124,8 @@ std::string describe(const Json& answers) {
     rows.push_back({cell(answer["server"]), cell(answer["mode"]),
                     answer["seconds"] == 0 ? "" : cell(answer["seconds"]) + " s", cell(answer["lease"]),
                     answer["ready"] == true ? "yes" : "no", cell(answer["applied_version"]),
-                    answer["policy_in_use"] == "stop" ? "" : cell(answer["policy_in_use"])});
+                    answer["policy_in_use"] == "stop" ? "" : cell(answer["policy_in_use"]),
+                    answer["key_serial"].is_null() ? "cluster" : "own"});
   }
   return (rows.size() > 1 ? align_columns(rows) : "") + errors;
 }
@@ -150,9 +158,9 @@ void run(const Arguments& arguments, std::optional<OverrideMode> mode) {
   const RegionFile file = or_fail(load_region_file(
       arguments.dir.empty() ? arguments.config : ClusterLayout{arguments.dir}.region_file()));
   const auto servers = or_fail(chosen_servers(file, arguments, mode.has_value()));
-  std::optional<Order> order;
-  if (mode) order.emplace(Override{*mode, span}, or_fail(Keyring::load(file.key_file)));
-  Json answers = visit_all(servers, order);
+  std::optional<Override> order;
+  if (mode) order = {*mode, span};
+  Json answers = visit_all(file, servers, order);
   if (arguments.servers.empty()) add_unlisted(answers);
   for (Json& answer : answers) answer.erase("roster");
   commands::print(arguments.json ? to_text({{"servers", answers}}) : describe(answers));
@@ -167,10 +175,11 @@ void add_action(CLI::App& parent, const char* name, std::optional<OverrideMode> 
   command.add_flag("--all", arguments->all, "Every server in the region's file")->excludes(servers);
   if (mode.value_or(OverrideMode::kNone) != OverrideMode::kNone)
     command.add_option("--for", arguments->span, "When it lapses; 24h at most")->capture_default_str();
-  CLI::Option* const config = command
-                                  .add_option("--config", arguments->config,
-                                              "The region's configuration file, which names the cluster key")
-                                  ->capture_default_str();
+  CLI::Option* const config =
+      command
+          .add_option("--config", arguments->config,
+                      "The region's configuration file, which says where the keys are")
+          ->capture_default_str();
   command.add_option("--dir", arguments->dir, "Or the directory of a local cluster")->excludes(config);
   command.add_flag("--json", arguments->json, "Print JSON");
   command.callback([arguments, mode] { run(*arguments, mode); });

@@ -14,6 +14,7 @@
 #include "commands/families.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
+#include "net/fd.h"
 
 namespace tidegate::commands {
 namespace {
@@ -39,6 +40,9 @@ struct Arguments {
   std::string old_node;
   std::string address;
   std::string zone;
+  std::vector<std::string> servers;
+  std::string keys_to;
+  bool all = false;
   bool powered_off = false;
   bool wait = false;
   double idle_s = 2;
@@ -60,6 +64,8 @@ NodeId server_only(NodeId id) {
 std::string collection_of(NodeId id) { return id.role == Role::kServer ? "servers" : "allocators"; }
 
 std::string path_of(NodeId id) { return fmt::format("/v1/{}/{}", collection_of(id), to_string(id)); }
+
+std::string key_path_of(NodeId id) { return path_of(server_only(id)) + "/key"; }
 
 // Null if the node is not in the region.
 Json entry_of(const Json& status, NodeId id) {
@@ -84,7 +90,31 @@ class FleetChange {
 
   void add(NodeId id) {
     is_adding_ = true;
-    if (step(id, adding(id), kActive) == kActive && id.role == Role::kServer) await_ready(id);
+    const bool needs_key = !arguments_.keys_to.empty();  // It cannot be running yet.
+    if (needs_key)
+      print_unless_json(fmt::format("Wrote {}. Start {} with it.\n", save_key(id), to_string(id)));
+    if (step(id, adding(id), kActive) == kActive && id.role == Role::kServer && !needs_key) await_ready(id);
+  }
+
+  void save_keys() {
+    std::vector<std::string> names = arguments_.servers;
+    if (arguments_.all) {
+      const Json status = get_json(client_, "/v1/status");
+      for (const Json& server : status.at("servers")) names.push_back(server.at("id"));
+    }
+    if (names.empty()) fail(absl::InvalidArgumentError("name the servers, or give --all"));
+    Json files = Json::array();
+    for (const std::string& name : names) {
+      files.push_back(save_key(node_named(name)));
+      print_unless_json(fmt::format("Wrote {}.\n", cell(files.back())));
+    }
+    if (arguments_.target->json) print(to_text({{"files", files}}));
+  }
+
+  void revoke(NodeId id) {
+    const Json saved = Json::parse(or_fail(send({.method = "DELETE", .path = key_path_of(id)})).body);
+    print(arguments_.target->json ? to_text({{"id", to_string(id)}, {"version", saved.at("version")}})
+                                  : fmt::format("Saved at version {}.\n", cell(saved.at("version"))));
   }
 
   void remove(NodeId id) { step(id, removing(id), kRemoved); }
@@ -129,6 +159,21 @@ class FleetChange {
   }
 
  private:
+  // Returns the file's name.
+  std::string save_key(NodeId id) {
+    const std::string key = get_json(client_, key_path_of(id)).at("key");
+    const std::filesystem::path folder = arguments_.keys_to;
+    const std::filesystem::path file = folder / (to_string(id) + ".key");
+    absl::Status written = make_private_directory(folder);
+    if (written.ok()) written = write_private_file(file, key);
+    if (!written.ok()) fail(written);
+    return file;
+  }
+
+  void print_unless_json(const std::string& text) const {
+    if (!arguments_.target->json) print(text);
+  }
+
   [[nodiscard]] http::Request adding(NodeId id) const {
     Json body = {{"address", arguments_.address}};
     if (!arguments_.zone.empty()) body["zone"] = arguments_.zone;
@@ -322,8 +367,28 @@ void add_add(CLI::App& fleet) {
   command.add_option("node", arguments->node, "Its name, such as s96 or a3")->required();
   command.add_option("address", arguments->address, "Its control port")->type_name("HOST:PORT")->required();
   command.add_option("--zone", arguments->zone, "Its failure domain");
+  command.add_option("--keys-to", arguments->keys_to, "Write a server's own key there, as NAME.key")
+      ->type_name("FOLDER");
   add_common_options(command, *arguments);
   command.callback([arguments] { FleetChange(*arguments).add(node_named(arguments->node)); });
+}
+
+void add_keys(CLI::App& fleet) {
+  CLI::App& command = *fleet.add_subcommand("keys", "Write servers' own keys, each to a file NAME.key");
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::Option* const servers = command.add_option("servers", arguments->servers, "Such as s0 s3");
+  command.add_flag("--all", arguments->all, "Every server in the roster")->excludes(servers);
+  command.add_option("--keys-to", arguments->keys_to, "Where the files go")->type_name("FOLDER")->required();
+  arguments->target = add_target_options(command);
+  command.callback([arguments] { FleetChange(*arguments).save_keys(); });
+}
+
+void add_revoke(CLI::App& fleet) {
+  CLI::App& command = *fleet.add_subcommand("revoke", "Cut off whoever has a server's own key, at once");
+  const auto arguments = std::make_shared<Arguments>();
+  command.add_option("node", arguments->node, "Its name")->required();
+  arguments->target = add_target_options(command);
+  command.callback([arguments] { FleetChange(*arguments).revoke(node_named(arguments->node)); });
 }
 
 void add_remove(CLI::App& fleet) {
@@ -383,14 +448,16 @@ void add_replace(CLI::App& fleet) {
 
 void add_fleet_commands(CLI::App& app) {
   CLI::App& fleet =
-      *app.add_subcommand("fleet",
-                          "Add, cordon, drain, remove and replace nodes, and set their zones and limits")
+      *app.add_subcommand(
+              "fleet", "Add, cordon, drain, remove and replace nodes, and set their keys, zones and limits")
            ->require_subcommand(1);
   add_add(fleet);
   add_cordon(fleet);
   add_uncordon(fleet);
   add_remove(fleet);
   add_replace(fleet);
+  add_keys(fleet);
+  add_revoke(fleet);
   add_limits_commands(fleet);
 }
 

@@ -14,6 +14,7 @@
 #include "lease/timing.h"
 #include "lease/voter/service.h"
 #include "node/attester.h"
+#include "node/authority.h"
 #include "node/fleet_status.h"
 #include "node/heavy_calls.h"
 #include "node/housekeeper.h"
@@ -240,9 +241,11 @@ AllocatorNode::AllocatorNode(Instant now, const consensus::ReplicaOptions& optio
 AllocatorNode::~AllocatorNode() = default;
 
 bool AllocatorNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
-  if (!parts_->filter.admits(now, parts_->standing(), from, message)) return false;
-  parts_->halt.Update(check_level_known("the region", message.level()));
-  return parts_->halt.ok();
+  if (!may_say(from, parts_->id, message) || !parts_->filter.admits(now, parts_->standing(), from, message))
+    return false;
+  const absl::Status level = check_level_known("the region", message.level());
+  if (from.role == Role::kAllocator) parts_->halt.Update(level);
+  return level.ok() && parts_->halt.ok();
 }
 
 void AllocatorNode::stamp(wire::Envelope& message) const {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/features.h"
+
 namespace tidegate {
 namespace {
 
@@ -64,6 +66,9 @@ void Housekeeper::keep_roster(Instant now) {
   if (const auto step = roster_keeper_.next_limits_step(now, lease_)) *command.mutable_limits() = *step;
   if (const auto step = roster_keeper_.next_step(now, lease_)) *command.mutable_server() = *step;
   if (command.body_case() == wire::Command::BODY_NOT_SET) return;
+  if (has_keys_ && command.server().step() == wire::ServerChange::REMOVE &&
+      has(config_.region().level, kSealedTraffic))
+    command.mutable_server()->set_revokes_key(true);
   command.set_actor(to_string(self_));
   if (started_unix_ms_ != 0) command.set_unix_ms(started_unix_ms_ + (now - started_) / 1ms);
   roster_step_in_flight_ = true;

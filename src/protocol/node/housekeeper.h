@@ -36,6 +36,7 @@ class Housekeeper {
         started_(now),
         elected_(now),
         time_wait_(options.region_time_wait),
+        has_keys_(options.has_keys),
         must_fork_(options.trust_disk),
         next_fork_(now) {
     plans_.set_time(now, options.unix_ms * 1ms);
@@ -109,6 +110,7 @@ class Housekeeper {
   Duration time_wait_;
   bool is_current_ = false;
   bool leads_ = false;
+  bool has_keys_;
   bool must_fork_;
   bool roster_step_in_flight_ = false;
   Instant next_fork_;

@@ -33,12 +33,16 @@ ServerNode::ServerNode(Instant now, const ServerOptions& options, Outbox& outbox
 ServerNode::~ServerNode() = default;
 
 bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message) {
+  if (!may_say(from, parts_->id, message)) return false;
+  if (parts_->key != KeyStanding::kCluster && parts_->borrowing.refuses(now, from, message)) return false;
   if (!parts_->filter.admits(now, from, message)) {
     if (parts_->filter.is_table_lost()) parts_->start_over(now);
     return false;
   }
-  parts_->too_old.Update(check_level_known("the region", message.level()));
-  if (!parts_->too_old.ok()) return false;
+  const absl::Status level = check_level_known("the region", message.level());
+  if (from.role == Role::kAllocator) parts_->too_old.Update(level);
+  if (!level.ok() || !parts_->too_old.ok()) return false;
+  if (message.led() && parts_->borrowing.has_borrowed()) parts_->start_over(now);
   parts_->witness.set_region(parts_->filter.region());
   return true;
 }
@@ -58,6 +62,9 @@ std::vector<std::string> ServerNode::problems(Instant now) const {
 
 void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
+  if (parts.key != KeyStanding::kCluster &&
+      parts.borrowing.declines(from, message, parts.lease.lease_state(now) != LeaseState::kStarting))
+    return;
   parts.note_standing(now);
   if (parts.threaded) parts.coordinator.land(now);
   switch (message.body_case()) {
@@ -122,7 +129,8 @@ void ServerNode::tick(Instant now) {
     parts.apply_config(now);
   }
   if (has_beaten || now >= parts.store.next_deadline()) {
-    parts.store.tick(now, parts.feed, parts.owns_disk && now < parts.current_until());
+    parts.store.tick(now, parts.feed,
+                     parts.owns_disk && now < parts.current_until() && !parts.borrowing.has_borrowed());
     if (parts.applied_version == 0 && parts.feed.loaded()) parts.apply_config(now);
   }
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
@@ -187,6 +195,13 @@ void ServerNode::set_port_fault(std::string_view text) {
   const Level level = parts_->feed.loaded() ? region().level : kFirstLevel;
   parts_->lease.set_port_fault(!text.empty() && level >= kSecondLevel,
                                has(level, kNamedPortFaults) ? text.substr(0, kLongest) : "");
+}
+
+void ServerNode::set_key(Instant now, KeyStanding key) {
+  if (std::exchange(parts_->key, key) == key) return;
+  parts_->lease.set_revoked(now, key == KeyStanding::kRevoked);
+  parts_->share_lease_terms(now);
+  parts_->post_bulletin(now);
 }
 
 void ServerNode::set_can_store(bool can_store) { parts_->can_store = can_store; }

@@ -29,6 +29,8 @@ class Worker;
 struct Estate;
 struct PacketHeader;
 
+enum class KeyStanding : std::uint8_t { kCluster, kOwn, kRevoked };
+
 struct ServerOptions {
   NodeId id;
   std::vector<NodeId> seeds;               // Whom to ask for the first configuration: allocators, else peers.
@@ -101,6 +103,9 @@ class ServerNode {
 
   // Whether its usage reaches its disk. It only tells the replicas, for `status`.
   void set_can_store(bool can_store);
+
+  // With a revoked key it forwards no more than if it had been drained. With its own, see node/authority.h.
+  void set_key(Instant now, KeyStanding key);
 
   // A part of a long message came at that time, and the rest is on its way.
   void note_message_arriving(Instant at);

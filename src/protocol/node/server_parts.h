@@ -7,6 +7,7 @@
 #include "consensus/old_disks/witness.h"
 #include "lease/server/client.h"
 #include "lease/timing.h"
+#include "node/authority.h"
 #include "node/estate.h"
 #include "node/handover.h"
 #include "node/region_filter.h"
@@ -230,6 +231,7 @@ class ServerNode::Parts {
   // The old table stays in place until another is whole, but nothing is forwarded by it.
   void start_over(Instant now) {
     if (!feed.start_over()) return;
+    borrowing.note_given_up();
     if (threaded) coordinator.land(now);
     filter.forget_table();
     store.forget();
@@ -324,6 +326,8 @@ class ServerNode::Parts {
   Inheritance inheritance;
   bool threaded;
   Instant started;
+  BorrowingRule borrowing{started};
+  KeyStanding key = KeyStanding::kCluster;
 
   std::uint64_t applied_version = 0;
   std::uint64_t version_before = 0;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "admin/key_routes.h"
 #include "admin/service.h"
 #include "base/status.h"
 #include "daemon/control_port.h"
@@ -139,6 +140,7 @@ absl::Status AllocatorDaemon::open_node(const RegionFile& file, Consent consent)
                                     .snapshot_check_gap = 10s};
   memory_.emplace(self_, file.allocator(self_)->control);
   options.last_applied = memory_->get();
+  options.has_keys = true;
   if (std::filesystem::exists(founding_mark(file, self_))) {
     founding_mark_ = founding_mark(file, self_);
     TIDEGATE_ASSIGN(const Region region, founding_region(file));
@@ -168,6 +170,8 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
   options.count_quotas = std::bind_front(&Monitor::count_quotas, monitor_.get());
   http::Router router;
   monitor_->add_routes(router);
+  admin::add_key_routes(router, std::bind_front(&AllocatorDaemon::post, this),
+                        [this] { return control_->transport().keys(); });
   TIDEGATE_ASSIGN(admin_,
                   AdminService::start(std::move(options), std::bind_front(&AllocatorDaemon::post, this),
                                       std::move(router)));

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
+#include "daemon/key_files.h"
 
 namespace tidegate {
 namespace {
@@ -32,8 +33,9 @@ void set_addresses(Transport& transport, Moves& moves, const std::vector<Entry>&
 
 }  // namespace
 
-absl::StatusOr<ControlPort::KeyFile> ControlPort::open_keys(const RegionFile& file) {
-  KeyFile key_file(std::bind_front(&Keyring::load, file.key_file), file.key_file);
+absl::StatusOr<ControlPort::KeyFile> ControlPort::open_keys(const RegionFile& file, NodeId self) {
+  const std::filesystem::path own = self.role == Role::kServer ? own_key_file(file, self) : "";
+  KeyFile key_file(std::bind_front(load_keys, file.key_file, own, self), file.key_file, own);
   TIDEGATE_TRY(key_file.status());
   return key_file;
 }
@@ -42,7 +44,7 @@ absl::StatusOr<ControlPort> ControlPort::open(EventLoop& loop, const RegionFile&
                                               const Faults* faults, Transport::Receiver receiver,
                                               std::optional<KeyFile> key_file, Transport::Sockets sockets) {
   if (!key_file) {
-    TIDEGATE_ASSIGN(key_file, open_keys(file));
+    TIDEGATE_ASSIGN(key_file, open_keys(file, self));
   }
   TIDEGATE_ASSIGN(const Addresses own, control_addresses(file, self));
   TIDEGATE_ASSIGN(const Endpoint listen, Endpoint::resolve(own.first));
@@ -112,6 +114,7 @@ NodeCounters ControlPort::with_own_counters(NodeCounters others, TransportCounte
 }
 
 void ControlPort::learn_addresses(const Region& region) {
+  transport_->sessions().set_serials(region.key_serials);
   set_addresses(*transport_, moves_, region.servers);
   learn_addresses(region.replicas);
   learn_addresses(region.next_replicas);
@@ -149,8 +152,13 @@ void ControlPort::take_keys() {
     spdlog::error("keeping the present cluster keys: {}", message_of(key_file_.status()));
     return;
   }
-  spdlog::info("loaded {} cluster key(s) from {}", key_file_.contents().size(), key_file_.path().string());
-  transport_->set_keys(key_file_.contents());
+  const Keyring& keys = key_file_.contents();
+  if (keys.has_cluster_key()) {
+    spdlog::info("loaded {} cluster key(s) from {}", keys.size(), key_file_.path().string());
+  } else {
+    spdlog::info("loaded {} key(s) of its own", keys.size());
+  }
+  transport_->set_keys(keys);
 }
 
 }  // namespace tidegate

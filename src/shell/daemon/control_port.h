@@ -29,7 +29,7 @@ class ControlPort {
   static constexpr Duration kKeyCheckInterval = 500ms;
 
   using KeyFile = http::WatchedFile<Keyring>;
-  [[nodiscard]] static absl::StatusOr<KeyFile> open_keys(const RegionFile& file);
+  [[nodiscard]] static absl::StatusOr<KeyFile> open_keys(const RegionFile& file, NodeId self);
 
   // `faults` is null outside a loopback cluster. A process that takes over has its keys already, and may have
   // its sockets.

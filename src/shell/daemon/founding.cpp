@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/status.h"
+#include "daemon/key_files.h"
 #include "net/fd.h"
 #include "net/secrets.h"
 
@@ -29,11 +30,23 @@ absl::StatusOr<std::vector<fs::path>> prepare_founding(const RegionFile& file, N
   std::vector<fs::path> created;
   for (const fs::path& secret : {file.key_file, file.token_file}) {
     if (fs::exists(secret)) continue;
-    TIDEGATE_TRY(write_private_file(secret, random_secret() + "\n"));
+    const std::string prefix(secret == file.key_file ? kSealedKeyPrefix : "");
+    TIDEGATE_TRY(write_private_file(secret, prefix + random_secret() + "\n"));
     created.push_back(secret);
   }
   TIDEGATE_TRY(write_private_file(mark, ""));
   return created;
+}
+
+absl::StatusOr<fs::path> write_server_keys(const RegionFile& file) {
+  TIDEGATE_ASSIGN(const Keyring keys, Keyring::load(file.key_file));
+  const fs::path folder = file.key_file.parent_path() / "server-keys";
+  TIDEGATE_TRY(make_private_directory(folder));
+  for (const RegionFile::Server& server : file.servers) {
+    TIDEGATE_ASSIGN(const std::string text, keys.issue({server.id}));
+    TIDEGATE_TRY(write_private_file(folder / own_key_file(file, server.id).filename(), text));
+  }
+  return folder;
 }
 
 }  // namespace tidegate

@@ -17,4 +17,7 @@ namespace tidegate {
 [[nodiscard]] absl::StatusOr<std::vector<std::filesystem::path>> prepare_founding(const RegionFile& file,
                                                                                   NodeId allocator);
 
+// Writes the own key of each server in the file, as a new region knows it. Returns their folder.
+[[nodiscard]] absl::StatusOr<std::filesystem::path> write_server_keys(const RegionFile& file);
+
 }  // namespace tidegate

@@ -36,7 +36,7 @@ absl::Status check_signature(const http::Request& request, const Keyring& keys) 
       tag.size() == Keyring::kTagBytes && keys.verifies(signed_text(request.body), tag)) {
     return absl::OkStatus();
   }
-  return absl::UnauthenticatedError("the order is not signed with this region's cluster key");
+  return absl::UnauthenticatedError("the order is not signed with this server's key");
 }
 
 absl::StatusOr<Order> read_order(const http::Request& request, const Keyring& keys) {
@@ -64,6 +64,8 @@ absl::StatusOr<Order> read_order(const http::Request& request, const Keyring& ke
 // Used on the node's thread only.
 class Switch {
  public:
+  explicit Switch(const Keyring& keys) : keys_(keys) {}
+
   [[nodiscard]] http::Response describe(Instant now, const ServerNode& node) const {
     const ServerStatus status = node.status(now);
     json roster = json::array();
@@ -78,6 +80,7 @@ class Switch {
                          {"ready", status.ready},
                          {"applied_version", status.applied_version},
                          {"roster", roster},
+                         {"key_serial", keys_.has_cluster_key() ? json() : json(keys_.serial())},
                          {"challenge", std::to_string(challenges_.stamp(now))}};
     return {.body = answer.dump() + "\n"};
   }
@@ -96,6 +99,7 @@ class Switch {
   }
 
  private:
+  const Keyring& keys_;
   lease::Stamper challenges_{local_now(), random_seed()};
   Instant last_order_ = kLongAgo;  // When its challenge was issued.
 };
@@ -108,7 +112,7 @@ std::string sign_override(const Keyring& keys, std::string_view body) {
 }
 
 void add_override_routes(http::Router& router, const Keyring& keys, const NodeVisitor& visit) {
-  const auto state = std::make_shared<Switch>();
+  const auto state = std::make_shared<Switch>(keys);
   const auto show = [=](const http::Request&, const http::Reply& reply) {
     visit([=](Instant now, const ServerNode& node) { reply(state->describe(now, node)); });
   };

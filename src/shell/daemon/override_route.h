@@ -9,8 +9,8 @@
 #include "node/server_node.h"
 
 // The operator's switch on a server's health port. That port speaks plain HTTP and must work with every
-// allocator gone, so a caller sends no token. It signs its order with the cluster key, and the order quotes a
-// challenge that is good once, for a few seconds, at one process.
+// allocator gone, so a caller sends no token. It signs its order with that server's key, and the order quotes
+// a challenge that is good once, for a few seconds, at one process.
 namespace tidegate {
 
 inline constexpr const char* kOverridePath = "/v1/override";

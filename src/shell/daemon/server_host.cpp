@@ -79,14 +79,21 @@ std::vector<int> ServerHost::descriptors() const {
 }
 
 absl::Status ServerHost::stand_by(const RegionFile& file, Outbox& outbox) {
-  TIDEGATE_ASSIGN(keys_, ControlPort::open_keys(file));
+  TIDEGATE_ASSIGN(keys_, ControlPort::open_keys(file, self_));
   outbox_.present = &outbox;
   disk_wait_.emplace();
   make_node(file, /*faults=*/nullptr);
   return absl::OkStatus();
 }
 
+void ServerHost::follow_key(Instant now) {
+  const bool is_revoked = control_ && control_->transport().sessions().is_revoked();
+  const KeyStanding held = keys().has_cluster_key() ? KeyStanding::kCluster : KeyStanding::kOwn;
+  node_->set_key(now, is_revoked ? KeyStanding::kRevoked : held);
+}
+
 void ServerHost::idle(Instant now) {
+  follow_key(now);
   if (now >= node_->next_deadline()) node_->tick(now);
   if (now < next_key_check_) return;
   next_key_check_ = now + ControlPort::kKeyCheckInterval;
@@ -184,6 +191,7 @@ absl::Status ServerHost::open_health_port(const std::string& address, const Fd& 
 }
 
 void ServerHost::receive(Instant now, NodeId from, const wire::Envelope& message) {
+  follow_key(now);
   if (!node_->admits(now, from, message)) return;
   if (message.has_telemetry()) return monitor_->receive(from, message.telemetry());
   if (message.has_gateways()) return;  // From a server of 0.5.0.
@@ -223,6 +231,7 @@ Instant ServerHost::flush() {
   }
   if (!node_->failure().ok() && !has_failed_.exchange(true)) spdlog::error(message_of(node_->failure()));
   take_up_handover();
+  follow_key(local_now());
   const Instant next_deadline = control_->flush(*node_);
   const Instant now = local_now();
   stall_ended_ = last_stalled(now);

@@ -133,6 +133,7 @@ class ServerHost {
 
   void make_node(const RegionFile& file, const Faults* faults);
   void take_up_handover();
+  void follow_key(Instant now);
   void count_unread(Instant now);
   [[nodiscard]] Instant last_stalled(Instant now) const;
   void start_monitor(const RegionFile& file, bool owns_disk);

@@ -1,7 +1,6 @@
 #include "net/challenge.h"
 
 #include <fmt/core.h>
-#include <sodium.h>
 
 #include "net/secrets.h"
 
@@ -15,12 +14,7 @@ std::string signed_text(NodeId sender, NodeId receiver, std::string_view challen
 
 }  // namespace
 
-std::string make_challenge() {
-  start_sodium();
-  std::string challenge(kChallengeBytes, '\0');
-  randombytes_buf(challenge.data(), challenge.size());
-  return challenge;
-}
+std::string make_challenge() { return random_bytes(kChallengeBytes); }
 
 std::string make_proof(const Keyring& keys, NodeId sender, NodeId receiver, std::string_view challenge) {
   const Keyring::Tag tag = keys.sign(signed_text(sender, receiver, challenge));

@@ -7,6 +7,8 @@
 #include "base/node_id.h"
 #include "net/keyring.h"
 
+// How a connection opens in the clear, below level 3.
+//
 // Anybody who has seen a frame can repeat it, and so a connection's greeting too. The listener therefore
 // answers a greeting with random bytes, and the sender goes on with a proof that only the key can make.
 namespace tidegate {

@@ -14,7 +14,6 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kHeaderBytes = kFrameOverhead - Keyring::kShortTagBytes;
 constexpr unsigned kVersionShift = 13;
 
 // What the tag covers begins with the version (1 byte), the sender (2) and the receiver (2).
@@ -70,21 +69,7 @@ bool choose_sockets_by(const Fd& socket, std::span<sock_filter> steps) {
   return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }
 
-// `write` puts a payload of that size at the place that it is given.
-std::string seal(const Keyring& keys, NodeId sender, NodeId receiver, unsigned version, std::size_t size,
-                 const auto& write) {
-  std::string frame;
-  frame.reserve(kCoveredHeaderBytes + size + Keyring::kShortTagBytes);
-  frame.resize(kCoveredHeaderBytes + size);
-  put_covered_header(frame.data(), version, sender, receiver);
-  write(&frame[kCoveredHeaderBytes]);
-
-  const Keyring::Tag tag = keys.sign(frame);
-  frame.erase(0, kCoveredHeaderBytes - kHeaderBytes);
-  frame.append(reinterpret_cast<const char*>(tag.data()), Keyring::kShortTagBytes);
-  put_word(frame.data(), version << kVersionShift | number_of(sender, kAllocatorBit));
-  return frame;
-}
+static_assert(kReminderMark[1] == tag(wire::LeaseMessage::kReminderFieldNumber));
 
 }  // namespace
 
@@ -103,6 +88,8 @@ bool Frame::is_slice_message() const { return body_of(payload) == wire::Envelope
 
 bool Frame::is_feed_message() const { return body_of(payload) == wire::Envelope::kFeedFieldNumber; }
 
+bool Frame::is_level_notice() const { return body_of(payload) == wire::Envelope::kLevelFieldNumber; }
+
 // Its Envelope starts with the tag of a LeaseMessage, one byte of length, and the reminder's tag.
 bool Frame::is_reminder() const {
   return payload.size() > 2 && payload[0] >> 3 == wire::Envelope::kLeaseFieldNumber &&
@@ -110,25 +97,46 @@ bool Frame::is_reminder() const {
          payload[2] >> 3 == wire::LeaseMessage::kReminderFieldNumber;
 }
 
-std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
-                       unsigned version, const wire::Envelope& stamp) {
-  return seal(keys, sender, receiver, version, message.ByteSizeLong() + stamp.ByteSizeLong(),
-              [&](char* place) {
-                stamp.SerializeWithCachedSizesToArray(
-                    message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(place)));
-              });
+FrameHeader FrameHeader::read(std::string_view bytes) {
+  return {get_word(bytes.data()) >> kVersionShift, node_of(get_word(bytes.data()), kAllocatorBit)};
 }
 
-std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver, std::string_view payload) {
-  return seal(keys, sender, receiver, kControlVersion, payload.size(),
-              [&](char* place) { payload.copy(place, payload.size()); });
+std::string FrameHeader::bytes() const {
+  std::string header(kHeaderBytes, '\0');
+  put_word(header.data(), version << kVersionShift | number_of(sender, kAllocatorBit));
+  return header;
+}
+
+// It has room for what sealing adds.
+std::string payload_of(const wire::Envelope& message, const wire::Envelope& stamp) {
+  constexpr std::size_t kRoom = 32;
+  const std::size_t size = message.ByteSizeLong() + stamp.ByteSizeLong();
+  std::string payload;
+  payload.reserve(size + kRoom);
+  payload.resize(size);
+  stamp.SerializeWithCachedSizesToArray(
+      message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(payload.data())));
+  return payload;
+}
+
+std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
+                       unsigned version) {
+  return seal_packed(keys, sender, receiver, message.SerializeAsString(), version);
+}
+
+std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver, std::string payload,
+                        unsigned version) {
+  std::string frame = std::move(payload.insert(0, kCoveredHeaderBytes, '\0'));
+  put_covered_header(frame.data(), version, sender, receiver);
+  const Keyring::Tag tag = keys.sign(frame);
+  frame.replace(0, kCoveredHeaderBytes, FrameHeader{version, sender}.bytes());
+  return std::move(frame.append(reinterpret_cast<const char*>(tag.data()), Keyring::kShortTagBytes));
 }
 
 std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes) try {
   if (bytes.size() < kFrameOverhead) return std::nullopt;
   if (bytes[0] == 1) return name_version_one(keys, receiver, bytes);
-  const unsigned version = get_word(bytes.data()) >> kVersionShift;
-  const NodeId sender = node_of(get_word(bytes.data()), kAllocatorBit);
+  const auto [version, sender] = FrameHeader::read(bytes);
   const std::string_view payload = bytes.substr(kHeaderBytes, bytes.size() - kFrameOverhead);
 
   absl::FixedArray<char, kCoveredHeaderBytes + kLongestDatagramPayload + kLongestStamp> covered(

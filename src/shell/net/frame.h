@@ -12,8 +12,8 @@
 
 namespace tidegate {
 
-// A frame is an Envelope with its sender's name, and a tag that stops forgery and redirection. The tag does
-// not stop a repeat, which Outbox allows anyway.
+// Below level 3, a frame is an Envelope in the clear, with its sender's name, and a tag that stops forgery
+// and redirection but not a repeat. From level 3 it is sealed instead: see net/sessions.h.
 //
 //   version (3 bits), sender (13 bits), Envelope, tag (8 bytes)
 //
@@ -23,9 +23,33 @@ namespace tidegate {
 // change by levels (docs/developers/levels.md).
 inline constexpr unsigned kControlVersion = 5;
 
-inline constexpr std::size_t kFrameOverhead = 2 + Keyring::kShortTagBytes;
+inline constexpr unsigned kSealedVersion = 6;
 
-// A connection opens with an empty frame, which is no longer than this in any version.
+inline constexpr std::size_t kHeaderBytes = 2;
+inline constexpr std::size_t kFrameOverhead = kHeaderBytes + Keyring::kShortTagBytes;
+
+struct FrameHeader {
+  unsigned version = 0;
+  NodeId sender;
+
+  [[nodiscard]] static FrameHeader read(std::string_view bytes);  // Of at least kHeaderBytes.
+  [[nodiscard]] std::string bytes() const;
+};
+
+// The byte after a sealed frame's header. The kernel steers by the same bytes as in the clear.
+enum class SealedKind : std::uint8_t {
+  kMessage = 1,
+  kHello = 2,
+  kWelcome = 3,
+  kRevocation = 4,
+  kReminder = wire::Envelope::kLeaseFieldNumber << 3U | 2U,
+  kSlice = wire::Envelope::kSliceFieldNumber << 3U | 2U,
+};
+
+// A sealed reminder goes on with these.
+inline constexpr std::string_view kReminderMark{"\0\x7a", 2};
+
+// In the clear, a connection opens with an empty frame, which is no longer than this in any version.
 inline constexpr std::size_t kLongestGreeting = 5 + Keyring::kTagBytes;
 
 // Envelope's `region`, `led` and `level`.
@@ -42,17 +66,19 @@ struct Frame {
   [[nodiscard]] bool is_slice_message() const;
   [[nodiscard]] bool is_feed_message() const;
   [[nodiscard]] bool is_reminder() const;
+  [[nodiscard]] bool is_level_notice() const;  // It has nothing else.
   [[nodiscard]] bool parse(wire::Envelope& message) const;
 };
 
 // The receiver reads `message` and `stamp` as one Envelope, which spares a copy of the message.
-[[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
-                                     const wire::Envelope& message, unsigned version = kControlVersion,
-                                     const wire::Envelope& stamp = wire::Envelope::default_instance());
+[[nodiscard]] std::string payload_of(const wire::Envelope& message, const wire::Envelope& stamp);
 
-// The same for an Envelope that is compressed.
+[[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
+                                     const wire::Envelope& message, unsigned version = kControlVersion);
+
+// The same for a payload, which may be compressed.
 [[nodiscard]] std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver,
-                                      std::string_view payload);
+                                      std::string payload, unsigned version = kControlVersion);
 
 // Nothing unless `bytes` is a whole, authentic frame for `receiver`, and there is memory to check that.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);

@@ -3,8 +3,12 @@
 #include <fmt/core.h>
 #include <sodium.h>
 
+#include <algorithm>
+#include <cstring>
+
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
+#include "base/status.h"
 #include "net/fd.h"
 #include "net/secrets.h"
 
@@ -18,8 +22,21 @@ const unsigned char* as_bytes(const char* text) { return reinterpret_cast<const 
 
 }  // namespace
 
+absl::StatusOr<Keyring::Key> Keyring::parse_key(std::string_view line) {
+  Key key;
+  if (line.starts_with(ServerKey::kPrefix)) {
+    TIDEGATE_ASSIGN(key.secrets, ServerKey::parse(line));
+  } else {
+    key.secrets = ServerKey::of_cluster(line);
+    key.may_speak_in_clear = !line.starts_with(kSealedKeyPrefix);
+  }
+  crypto_generichash(key.signing.data(), key.signing.size(), as_bytes(line.data()), line.size(), nullptr, 0);
+  std::memcpy(&key.fingerprint, tag_under(key, "fingerprint").data(), sizeof key.fingerprint);
+  return key;
+}
+
 absl::StatusOr<Keyring> Keyring::parse(std::string_view text) {
-  static_assert(sizeof(Key) == crypto_shorthash_siphashx24_KEYBYTES);
+  static_assert(sizeof(Key::signing) == crypto_shorthash_siphashx24_KEYBYTES);
   static_assert(sizeof(Tag) == crypto_shorthash_siphashx24_BYTES);
   start_sodium();
   // Release 0.4.0 takes the mark for a part of the key, so either reading could cut a node off.
@@ -39,8 +56,10 @@ absl::StatusOr<Keyring> Keyring::parse(std::string_view text) {
     }
     if (is_decoration({line.data(), line.size()}))
       return absl::InvalidArgumentError(fmt::format("line {} is no key; start a comment with #", number));
-    Key& key = ring.keys_.emplace_back();
-    crypto_generichash(key.data(), key.size(), as_bytes(line.data()), line.size(), nullptr, 0);
+    absl::StatusOr<Key> key = parse_key({line.data(), line.size()});
+    if (!key.ok())
+      return absl::InvalidArgumentError(fmt::format("line {} is {}", number, message_of(key.status())));
+    ring.keys_.push_back(*std::move(key));
   }
   if (ring.keys_.empty() || ring.keys_.size() > kMaxKeys) {
     return absl::InvalidArgumentError(fmt::format("it holds {} keys, not 1 to {}", ring.size(), kMaxKeys));
@@ -56,9 +75,45 @@ absl::StatusOr<Keyring> Keyring::load(const std::filesystem::path& file) {
   return absl::InvalidArgumentError(file.string() + ": " + std::string(ring.status().message()));
 }
 
+absl::Status Keyring::check_owner(NodeId node) const {
+  for (const Key& key : keys_) {
+    if (const std::optional<Identity>& owner = key.secrets.owner(); owner && owner->node != node) {
+      return absl::InvalidArgumentError(fmt::format("it holds the key of {}, which {} cannot use",
+                                                    to_string(owner->node), to_string(node)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::string> Keyring::issue(Identity server) const {
+  std::string text;
+  for (const Key& key : keys_) {
+    if (key.secrets.owner()) return absl::FailedPreconditionError("only the cluster key can make a server's");
+    text += key.secrets.issue(server) + "\n";
+  }
+  return text;
+}
+
+bool Keyring::has_cluster_key() const {
+  return std::ranges::any_of(keys_, [](const Key& key) { return !key.secrets.owner(); });
+}
+
+bool Keyring::is_attested(std::string_view text, std::string_view signature) const {
+  return std::ranges::any_of(keys_, [&](const Key& key) { return key.secrets.is_attested(text, signature); });
+}
+
+KeySerial Keyring::serial(std::size_t key) const {
+  const std::optional<Identity>& owner = keys_[key].secrets.owner();
+  return owner ? owner->serial : kClusterSerial;
+}
+
+std::optional<Secret> Keyring::pair_secret(std::size_t key, Identity self, Identity peer) const {
+  return keys_[key].secrets.pair_secret(self, peer);
+}
+
 Keyring::Tag Keyring::tag_under(const Key& key, std::string_view bytes) {
   Tag tag;
-  crypto_shorthash_siphashx24(tag.data(), as_bytes(bytes.data()), bytes.size(), key.data());
+  crypto_shorthash_siphashx24(tag.data(), as_bytes(bytes.data()), bytes.size(), key.signing.data());
   return tag;
 }
 

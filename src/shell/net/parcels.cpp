@@ -43,8 +43,7 @@ std::optional<std::string> Parcels::receive(Instant now, NodeId from, const wire
     return std::nullopt;
   }
   const std::size_t end = parcel.offset() + parcel.data().size();
-  if (parcel.data().size() > kPartBytes || end > parcel.size() || parcel.size() > kLongestFrame)
-    return std::nullopt;
+  if (end > parcel.size() || parcel.size() > kLongestFrame) return std::nullopt;
   Incoming& incoming = incoming_[from];
   if (incoming.id != parcel.id()) incoming = {.id = parcel.id()};
   incoming.forget_at = now + kGivenUpAfter;

@@ -19,7 +19,7 @@ namespace tidegate {
 class Parcels {
  public:
   // With all its headers, a part fits the least MTU of IPv6.
-  static constexpr std::size_t kPartBytes = 1180;
+  static constexpr std::size_t kPartBytes = 1167;
 
   using Send = std::function<void(NodeId to, const wire::Envelope& message)>;
   Parcels(std::uint64_t seed, Send send) : send_(std::move(send)), last_id_(seed) {}

@@ -19,12 +19,14 @@ std::uint64_t random_seed() {
   return seed;
 }
 
-std::string random_secret() {
+std::string random_bytes(std::size_t count) {
   start_sodium();
-  std::string bytes(kSecretCharacters / 2, '\0');
+  std::string bytes(count, '\0');
   randombytes_buf(bytes.data(), bytes.size());
-  return absl::BytesToHexString(bytes);
+  return bytes;
 }
+
+std::string random_secret() { return absl::BytesToHexString(random_bytes(kSecretCharacters / 2)); }
 
 bool is_decoration(std::string_view line) { return std::ranges::none_of(line, absl::ascii_isalnum); }
 

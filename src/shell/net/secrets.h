@@ -11,6 +11,8 @@ void start_sodium();
 
 [[nodiscard]] std::uint64_t random_seed();
 
+[[nodiscard]] std::string random_bytes(std::size_t count);
+
 // 256 random bits in hexadecimal, fit for a cluster key or an API token.
 [[nodiscard]] std::string random_secret();
 inline constexpr std::size_t kSecretCharacters = 64;

@@ -8,7 +8,6 @@
 #include <cstring>
 #include <new>
 
-#include "net/challenge.h"
 #include "net/clock.h"
 #include "net/crowd.h"
 #include "net/frame.h"
@@ -20,6 +19,7 @@ constexpr std::size_t kMaxSilentStrangers = 256;
 constexpr std::size_t kMaxStrangersOfOneName = 32;
 constexpr std::size_t kBlockBytes = std::size_t{64} << 10;
 constexpr std::size_t kLengthBytes = 4;
+static_assert(kLongestGreeting <= kHandshakeBytes);
 
 std::size_t announced_length(std::string_view bytes) {
   std::uint32_t length = 0;
@@ -29,12 +29,11 @@ std::size_t announced_length(std::string_view bytes) {
 
 }  // namespace
 
-StreamListener::StreamListener(EventLoop& loop, Fd listener, NodeId self, const Keyring& keys,
-                               FrameHandler handler)
+StreamListener::StreamListener(EventLoop& loop, Fd listener, Sessions& sessions, FrameHandler handler)
     : loop_(loop),
       listener_(std::move(listener)),
-      self_(self),
-      keys_(keys),
+      self_(sessions.credentials().self),
+      sessions_(sessions),
       handler_(std::move(handler)),
       block_(kBlockBytes, '\0') {
   loop_.watch(listener_, EventLoop::Lane::kBulk, [this] { accept_one(); });
@@ -85,14 +84,15 @@ void StreamListener::read(Serial serial) {
 bool StreamListener::take_frames(Serial serial, Stream& stream, std::string_view& bytes) {
   while (bytes.size() >= kLengthBytes) {
     const std::size_t length = announced_length(bytes);
-    if (length > (stream.proven ? kLongestStreamFrame : kLongestGreeting)) {
+    if (length > (stream.proven ? kLongestStreamFrame + Cipher::kTagBytes : kHandshakeBytes)) {
       handler_({});
       return false;
     }
     if (bytes.size() < kLengthBytes + length) break;
     const std::string_view frame = bytes.substr(kLengthBytes, length);
     if (stream.proven) {
-      if (!handler_(frame)) return false;
+      if (std::string room; !handler_(stream.answerer.open(local_now(), sessions_, frame, room)))
+        return false;
     } else if (!(stream.sender ? take_proof(serial, stream, frame) : take_greeting(serial, stream, frame))) {
       return false;
     }
@@ -102,18 +102,18 @@ bool StreamListener::take_frames(Serial serial, Stream& stream, std::string_view
 }
 
 bool StreamListener::take_greeting(Serial serial, Stream& stream, std::string_view bytes) {
-  stream.sender = handler_(bytes);
-  if (!stream.sender) return false;
+  const Opened greeting = stream.answerer.greet(local_now(), sessions_, bytes);
+  if (!handler_(greeting)) return false;
+  stream.sender = greeting.frame.sender;
   strangers_[std::nullopt].erase(serial);
   add_stranger(serial, stream.sender);
-  stream.challenge = make_challenge();
   // If that fails, no proof will come.
-  send(stream.socket.get(), stream.challenge.data(), stream.challenge.size(), MSG_NOSIGNAL);
+  send(stream.socket.get(), stream.answerer.answer().data(), stream.answerer.answer().size(), MSG_NOSIGNAL);
   return true;
 }
 
 bool StreamListener::take_proof(Serial serial, Stream& stream, std::string_view bytes) {
-  if (!stream.sender || !is_proof(keys_, *stream.sender, self_, stream.challenge, bytes)) {
+  if (!stream.sender || !stream.answerer.is_proof(sessions_, bytes)) {
     handler_({});
     return false;
   }

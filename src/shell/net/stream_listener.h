@@ -11,23 +11,23 @@
 #include "base/address.h"
 #include "base/node_id.h"
 #include "net/event_loop.h"
-#include "net/keyring.h"
+#include "net/stream_seal.h"
 
 namespace tidegate {
 
 inline constexpr std::size_t kLongestStreamFrame = std::size_t{128} << 20;
 
 // Accepts the connections of StreamSenders and cuts them into frames. Until a connection has proved that it
-// has the key (net/challenge.h) it gets a few bytes of memory, and only while it is among the newest such
+// has the key (net/stream_seal.h) it gets a few bytes of memory, and only while it is among the newest such
 // strangers.
 class StreamListener {
  public:
-  // Takes a frame and returns its sender, or nothing if it is not authentic, which ends the connection. It is
-  // also called with no bytes when a connection breaks the framing or fails its proof.
-  using FrameHandler = std::function<std::optional<NodeId>(std::string_view bytes)>;
+  // Takes what came of a frame, and returns whether the connection may go on. It also gets a refusal when a
+  // connection breaks the framing or fails its proof.
+  using FrameHandler = std::function<bool(const Opened& opened)>;
 
-  // `keys` must outlive it.
-  StreamListener(EventLoop& loop, Fd listener, NodeId self, const Keyring& keys, FrameHandler handler);
+  // `sessions` must outlive it.
+  StreamListener(EventLoop& loop, Fd listener, Sessions& sessions, FrameHandler handler);
   StreamListener(const StreamListener&) = delete;
   StreamListener& operator=(const StreamListener&) = delete;
   ~StreamListener();
@@ -45,7 +45,7 @@ class StreamListener {
     Fd socket;
     Address host;
     std::optional<NodeId> sender;  // As its greeting says.
-    std::string challenge;
+    StreamAnswerer answerer;
     bool proven = false;
     std::string partial;  // The start of a frame, from its length on.
   };
@@ -63,7 +63,7 @@ class StreamListener {
   EventLoop& loop_;
   Fd listener_;
   NodeId self_;
-  const Keyring& keys_;
+  Sessions& sessions_;
   FrameHandler handler_;
   std::string block_;
   Serial next_serial_ = 0;

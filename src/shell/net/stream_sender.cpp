@@ -51,14 +51,20 @@ StreamSender::~StreamSender() {
   while (!streams_.empty()) drop(streams_.begin()->first);
 }
 
-bool StreamSender::queue(NodeId to, const Endpoint& address, std::string frame,
+bool StreamSender::queue(NodeId to, const Endpoint& address, std::string payload,
                          const std::optional<Endpoint>& former) {
   Stream* const stream = stream_to(to, address, former);
   if (stream == nullptr) return false;
   if (stream->queued_bytes > (queued_bytes_ > kTotalQueueBytes ? kShortQueueBytes : kPeerQueueBytes))
     return false;
-  if (stream->pieces.empty()) unflushed_.push_back(to);
-  insert(*stream, stream->pieces.size(), std::move(frame));
+  if (stream->is_proven()) {
+    if (stream->pieces.empty()) unflushed_.push_back(to);
+    append(*stream, stream->caller.seal(std::move(payload)));
+  } else {
+    stream->queued_bytes += payload.size();
+    queued_bytes_ += payload.size();
+    stream->unsealed.push_back(std::move(payload));
+  }
   return true;
 }
 
@@ -107,8 +113,8 @@ StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address
     if (!stream.established) stream.established = is_connected(stream.socket);
     const Duration patience = kConnectPatience + (stream.established ? kStallPatienceMs * 1ms : 0ms);
     const bool hopeful = stream.is_proven() || local_now() < stream.opened + patience;
-    if (hopeful && stream.address == address) return &stream;
-    if (stream.is_proven() && stream.address == former &&
+    if (hopeful && stream.address == address && stream.caller.is_current()) return &stream;
+    if (stream.is_proven() && stream.address == former && stream.caller.is_current() &&
         (stream.queued_bytes > 0 || !has_delivered(stream.socket)))
       return &stream;
     drop(to);
@@ -129,20 +135,20 @@ StreamSender::Stream* StreamSender::connect_to(NodeId to, const Endpoint& addres
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kStallPatienceMs);
   if (connect(socket.get(), address.data(), address.size()) != 0 && errno != EINPROGRESS) return nullptr;
 
-  Stream& stream = streams_[to] = {.socket = std::move(socket), .address = address, .opened = now};
+  Stream& stream =
+      streams_.emplace(to, Stream{std::move(socket), address, now, {sessions_, to}}).first->second;
   loop_.watch(stream.socket, EventLoop::Lane::kBulk, [this, to] { on_ready(to); });
-  insert(stream, 0, seal_frame(keys_, self_, to, {}));
+  append(stream, stream.caller.greeting());
   unflushed_.push_back(to);
   return &stream;
 }
 
-void StreamSender::insert(Stream& stream, std::size_t position, std::string frame) {
+void StreamSender::append(Stream& stream, std::string frame) {
   const std::uint32_t length = htonl(frame.size());
   stream.queued_bytes += sizeof length + frame.size();
   queued_bytes_ += sizeof length + frame.size();
-  const auto body =
-      stream.pieces.insert(stream.pieces.begin() + static_cast<std::ptrdiff_t>(position), std::move(frame));
-  stream.pieces.emplace(body, reinterpret_cast<const char*>(&length), sizeof length);
+  stream.pieces.emplace_back(reinterpret_cast<const char*>(&length), sizeof length);
+  stream.pieces.push_back(std::move(frame));
 }
 
 void StreamSender::consume(Stream& stream, std::size_t bytes) {
@@ -152,27 +158,32 @@ void StreamSender::consume(Stream& stream, std::size_t bytes) {
   while (!stream.pieces.empty() && stream.written >= stream.pieces.front().size()) {
     stream.written -= stream.pieces.front().size();
     stream.pieces.pop_front();
-    if (stream.greeting_pieces > 0) --stream.greeting_pieces;
   }
 }
 
 void StreamSender::on_ready(NodeId to) {
   Stream& stream = streams_.at(to);
   errno = 0;
-  read_challenge(to, stream) ? write(to, stream) : drop_after_error(to, stream);
+  read_answer(to, stream) ? write(to, stream) : drop_after_error(to, stream);
 }
 
 // A peer writes nothing else, so anything more means that the connection is over.
-bool StreamSender::read_challenge(NodeId to, Stream& stream) {
-  std::array<char, kChallengeBytes + 1> bytes{};
+bool StreamSender::read_answer(NodeId to, Stream& stream) {
+  std::array<char, kHandshakeBytes + 1> bytes{};
   const ssize_t count = recv(stream.socket.get(), bytes.data(), bytes.size(), 0);
   if (count <= 0) return count < 0 && errno == EAGAIN;
-  stream.challenge.append(bytes.data(), count);
-  if (stream.is_proven()) {
-    unproven_since_.erase(to);
-    insert(stream, stream.greeting_pieces, make_proof(keys_, self_, to, stream.challenge));
+  stream.answer.append(bytes.data(), count);
+  if (!stream.is_proven()) return stream.answer.size() < stream.caller.answer_bytes();
+  std::optional<std::string> proof = stream.caller.prove(stream.answer);
+  if (!proof) return false;
+  unproven_since_.erase(to);
+  append(stream, *std::move(proof));
+  for (std::string& payload : std::exchange(stream.unsealed, {})) {
+    stream.queued_bytes -= payload.size();
+    queued_bytes_ -= payload.size();
+    append(stream, stream.caller.seal(std::move(payload)));
   }
-  return stream.challenge.size() <= kChallengeBytes;
+  return true;
 }
 
 std::size_t StreamSender::room_in(Stream& stream) {
@@ -195,7 +206,7 @@ void StreamSender::write(NodeId to, Stream& stream) {
   std::size_t room = to.role == Role::kServer && stream.is_proven() ? room_in(stream) : SIZE_MAX;
   std::array<iovec, 256> parts;
   std::size_t count = 0;
-  for (; count < std::min(parts.size(), stream.writable_pieces()) && room > 0; ++count) {
+  for (; count < std::min(parts.size(), stream.pieces.size()) && room > 0; ++count) {
     const std::size_t skip = count == 0 ? stream.written : 0;
     const std::size_t length = std::min(stream.pieces[count].size() - skip, room);
     parts[count] = {.iov_base = stream.pieces[count].data() + skip, .iov_len = length};
@@ -208,7 +219,7 @@ void StreamSender::write(NodeId to, Stream& stream) {
   } else if (errno != EAGAIN) {
     return drop_after_error(to, stream);
   }
-  if (const bool blocked = stream.writable_pieces() > 0; blocked != stream.blocked) {
+  if (const bool blocked = !stream.pieces.empty(); blocked != stream.blocked) {
     stream.blocked = blocked;
     loop_.change(stream.socket, blocked ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }

@@ -8,11 +8,10 @@
 #include <vector>
 
 #include "base/node_id.h"
-#include "net/challenge.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
-#include "net/keyring.h"
 #include "net/send_window.h"
+#include "net/stream_seal.h"
 
 namespace tidegate {
 
@@ -21,15 +20,16 @@ namespace tidegate {
 // Servers seldom need each other's connections, so one between two of them is closed once it is idle.
 class StreamSender {
  public:
-  // `keys` must outlive it. Each connection starts with a greeting and a proof: see net/challenge.h.
-  StreamSender(EventLoop& loop, NodeId self, const Keyring& keys) : loop_(loop), self_(self), keys_(keys) {}
+  // `sessions` must outlive it. Each connection starts with a greeting and a proof: see net/stream_seal.h.
+  StreamSender(EventLoop& loop, Sessions& sessions)
+      : loop_(loop), self_(sessions.credentials().self), sessions_(sessions) {}
   StreamSender(const StreamSender&) = delete;
   StreamSender& operator=(const StreamSender&) = delete;
   ~StreamSender();
 
-  // Returns false if the frame was dropped at once. A connection to another address is dropped, but one to
+  // Returns false if the payload was dropped at once. A connection to another address is dropped, but one to
   // `former` only once all that it held has arrived.
-  bool queue(NodeId to, const Endpoint& address, std::string frame,
+  bool queue(NodeId to, const Endpoint& address, std::string payload,
              const std::optional<Endpoint>& former = {});
 
   // Whether no connection to it has come about for a while, or its peer ceases to acknowledge.
@@ -46,28 +46,26 @@ class StreamSender {
     Fd socket;
     Endpoint address;
     Instant opened;
+    StreamCaller caller;
     Instant idle_at = kNever;  // Only between servers.
     bool established = false;
-    std::string challenge;  // Until it is whole, only the greeting is written.
-    bool blocked = false;   // The loop is waiting for the socket to take more.
+    std::string answer;
+    std::vector<std::string> unsealed;  // Payloads, until the answer is whole.
+    bool blocked = false;               // The loop is waiting for the socket to take more.
     std::deque<std::string> pieces;
     std::size_t written = 0;  // Of the first piece.
     std::size_t queued_bytes = 0;
-    std::size_t greeting_pieces = 2;  // Those of its length and itself that are still to be written.
     SendWindow window;
 
-    [[nodiscard]] bool is_proven() const { return challenge.size() == kChallengeBytes; }
-    [[nodiscard]] std::size_t writable_pieces() const {
-      return is_proven() ? pieces.size() : greeting_pieces;
-    }
+    [[nodiscard]] bool is_proven() const { return answer.size() == caller.answer_bytes(); }
   };
 
   [[nodiscard]] Stream* stream_to(NodeId to, const Endpoint& address, const std::optional<Endpoint>& former);
   [[nodiscard]] Stream* connect_to(NodeId to, const Endpoint& address);
-  void insert(Stream& stream, std::size_t position, std::string frame);
+  void append(Stream& stream, std::string frame);
   void consume(Stream& stream, std::size_t bytes);
   void on_ready(NodeId to);
-  [[nodiscard]] bool read_challenge(NodeId to, Stream& stream);
+  [[nodiscard]] bool read_answer(NodeId to, Stream& stream);
   [[nodiscard]] static std::size_t room_in(Stream& stream);
   void write(NodeId to, Stream& stream);
   void drop_idle(Instant now);
@@ -76,7 +74,7 @@ class StreamSender {
 
   EventLoop& loop_;
   NodeId self_;
-  const Keyring& keys_;
+  Sessions& sessions_;
   std::map<NodeId, Stream> streams_;
   std::map<NodeId, Instant> last_attempts_;
   std::map<NodeId, Instant> unproven_since_;  // The first attempt since the last that succeeded.

@@ -14,7 +14,7 @@
 namespace tidegate {
 namespace {
 
-constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kLongestStamp + kFrameOverhead;
+constexpr std::size_t kLongestDatagram = kLongestDatagramPayload + kLongestStamp + kSealedOverhead;
 constexpr std::size_t kBatchSize = 64;
 constexpr int kBatchesPerRound = 32;
 constexpr std::size_t kMostDelayedFrames = 65536;
@@ -62,25 +62,30 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, Tran
   return std::make_unique<Transport>(loop, std::move(options), std::move(receiver), std::move(given));
 }
 
-Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Sockets sockets)
+Transport::Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Sockets sockets,
+                     Transport* trunk)
     : loop_(loop),
       options_(std::move(options)),
+      sessions_(trunk != nullptr ? trunk->sessions_
+                                 : std::make_shared<Sessions>(options_.self, options_.keys)),
       receiver_(std::move(receiver)),
       sockets_(std::move(sockets)),
       incoming_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
       incoming_priority_(kBatchSize, kLongestDatagram, DatagramBatch::Headers::kKept),
-      stream_sender_(loop, options_.self, options_.keys),
+      stream_sender_(loop, *sessions_),
       parcels_(random_seed(), std::bind_front(&Transport::transmit, this)),
+      trunk_(trunk),
       slices_(kMostSliceFrames),
       delayed_(kMostDelayedFrames),
+      unopened_(kMostDelayedFrames),
       slow_reminders_(kMostDelayedFrames),
       random_(random_seed()) {
   for (std::size_t network = 0; network < kNetworks; ++network) {
     ControlSockets& own = sockets_.at(network);
     if (own.listener) {
-      stream_listeners_.at(network).emplace(loop, std::move(own.listener), options_.self, options_.keys,
-                                            [this, network](std::string_view bytes) {
-                                              return take_frame(bytes, local_now(), Way::kStream, network);
+      stream_listeners_.at(network).emplace(loop, std::move(own.listener), *sessions_,
+                                            [this, network](const Opened& opened) {
+                                              return take(opened, local_now(), {Way::kStream, network});
                                             });
     }
     if (own.datagrams)
@@ -119,8 +124,7 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loo
   }
   has_branches_ = true;
   brief_branches();
-  auto branch = std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(sockets));
-  branch->trunk_ = this;
+  auto branch = std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(sockets), this);
   branch->follow_trunk();
   return branch;
 }
@@ -128,13 +132,12 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loo
 void Transport::brief_branches() {
   if (!has_branches_) return;
   wire::Envelope present = stamp();
-  if (briefing_ && briefing_->keys == options_.keys &&
-      briefed_routes_ == routes_.changes() + paths_.changes() &&
+  if (briefing_ && briefed_routes_ == routes_.changes() + paths_.changes() &&
       briefing_->stamp.SerializeAsString() == present.SerializeAsString())
     return;
   briefed_routes_ = routes_.changes() + paths_.changes();
-  auto briefing = std::make_shared<const Briefing>(
-      Briefing{options_.keys, routes_.settled(), std::move(present), paths_.choices()});
+  auto briefing =
+      std::make_shared<const Briefing>(Briefing{routes_.settled(), std::move(present), paths_.choices()});
   const std::scoped_lock lock(briefing_mutex_);
   briefing_.swap(briefing);
 }
@@ -146,7 +149,6 @@ void Transport::follow_trunk() {
     if (briefing_ == trunk_->briefing_) return;
     briefing_ = trunk_->briefing_;
   }
-  options_.keys = briefing_->keys;
   routes_ = briefing_->routes;
   stamper_ = [this](wire::Envelope& stamp) { stamp = briefing_->stamp; };
 }
@@ -163,7 +165,8 @@ void Transport::check_addresses(const std::vector<NodeId>& allocators) {
   for (const auto& [node, address] : routes_.doubts(local_now())) {
     if (node == options_.self || is_cut(options_.self, node)) continue;
     check.set_address(address.to_string());
-    queue_datagram(address, seal_frame(options_.keys, options_.self, node, question));
+    if (auto frame = sessions_->seal(local_now(), node, question.SerializeAsString()))
+      queue_datagram(address, *std::move(frame));
   }
   for (const auto& [node, listed] : routes_.take_strays(local_now())) {
     check.set_about(to_string(node));
@@ -189,11 +192,14 @@ void Transport::on_address_check(NodeId from, const wire::AddressCheck& check) {
   }
   if (check.nonce() != nonce_) return;
   if (!third) return hear(local_now(), from, *named, /*may_be_old=*/false);
-  routes_.confirm_stray(local_now(), *third, *named);
+  if (from.role == Role::kAllocator) routes_.confirm_stray(local_now(), *third, *named);
 }
 
 std::vector<std::string> Transport::problems(Instant now) const {
   std::vector<std::string> lines = versions_.problems(now);
+  if (sessions_->is_revoked())
+    lines.emplace_back(
+        "this server's key is revoked, so it forwards nothing; `tidegate fleet keys` gives its next");
   std::string names;
   for (const NodeId peer : stream_sender_.unconnected(now)) {
     if (routes_.heard_for(now, peer) >= kSurelyUpAfter) names += " " + to_string(peer);
@@ -226,8 +232,8 @@ std::vector<std::string> Transport::problems(Instant now) const {
 }
 
 void Transport::set_keys(Keyring keys) {
-  options_.keys = std::move(keys);
-  brief_branches();
+  options_.keys = keys;
+  sessions_->set_keys(std::move(keys));
 }
 
 wire::Envelope Transport::stamp() const {
@@ -249,14 +255,15 @@ void Transport::send(NodeId to, const wire::Envelope& message) {
 
 void Transport::transmit(NodeId to, const wire::Envelope& message) {
   // Cuts are checked at both ends, so that nothing sent during one waits in a socket for the heal.
-  if (is_cut(options_.self, to)) return;
-  const wire::Envelope added = stamp();
+  if (to.index >= kMaxNodeIndex || is_cut(options_.self, to)) return;
+  wire::Envelope added = stamp();
+  if (message.has_feed()) notary_.add_to(added, to, message.feed());
   const std::string* const packed = packer_.pack(message, added);
-  std::string frame = packed != nullptr
-                          ? seal_packed(options_.keys, options_.self, to, *packed)
-                          : seal_frame(options_.keys, options_.self, to, message, kControlVersion, added);
-  if (message.has_feed()) bypass_stream(to, message.feed(), frame, level_from_wire(added.level()));
+  std::string payload = packed != nullptr ? *packed : payload_of(message, added);
   const Instant now = local_now();
+  const Level level = level_from_wire(added.level());
+  if (trunk_ == nullptr) sessions_->set_level(now, level);
+  if (message.has_feed()) bypass_stream(to, message.feed(), payload, level);
   const std::optional<Routes::Route> route = route_to(now, to);
   if (!route) {
     ++counters_.messages_shed;
@@ -264,17 +271,19 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
   }
   const Paths::Choice path = choose_path(now, to, *route, message);
   const Endpoint& address = path.streams == 1 ? *route->second : route->address;
-  const std::size_t size = frame.size();
-  if (is_urgent(message) && size <= kLongestDatagram) {
-    if (route->perhaps) queue_datagram(*route->perhaps, frame);
-    if (path.copies(message) && route->second) send_datagram(1 - path.datagrams, to, *route, frame);
-    send_datagram(path.datagrams, to, *route, std::move(frame));
+  const std::size_t size = payload.size();
+  if (is_urgent(message) && size <= kLongestDatagramPayload + kLongestStamp) {
+    if (std::optional<std::string> frame = sessions_->seal(now, to, std::move(payload))) {
+      if (route->perhaps) queue_datagram(*route->perhaps, *frame);
+      if (path.copies(message) && route->second) send_datagram(1 - path.datagrams, to, *route, *frame);
+      send_datagram(path.datagrams, to, *route, *std::move(frame));
+    }
   } else if (trunk_ != nullptr) {
     return trunk_->loop_.post([trunk = trunk_, to, message] { trunk->transmit(to, message); });
   } else if (size <= kLongestStreamFrame &&
-             stream_sender_.queue(to, address, std::move(frame),
+             stream_sender_.queue(to, address, std::move(payload),
                                   path.datagrams == 0 && !path.is_blind ? route->second : std::nullopt)) {
-    counters_.bytes_sent += stream_cost(address, size);
+    counters_.bytes_sent += stream_cost(address, size + Cipher::kTagBytes);
     if (to.role == Role::kServer && message.telemetry().question().has_statements()) {
       Questions& asked = unanswered_.try_emplace(to, Questions{.first = local_now()}).first->second;
       asked.last_but_one = std::exchange(asked.last, local_now());
@@ -287,20 +296,24 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
 }
 
 // Only an answer follows the way that its peer took, or two nodes would keep each other at it.
-void Transport::bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& frame,
+void Transport::bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& payload,
                               Level level) {
   const Instant now = local_now();
   const std::optional<Routes::Route> route = route_to(now, to);
   const bool is_request = message.has_delta_request() || message.has_chunk_request();
   if (route && !stream_sender_.is_failing(to) && (is_request || !bypassing_.contains(to))) return;
-  if (frame.size() > Parcels::kPartBytes) {
-    if (route && level >= kSecondLevel) parcels_.post(now, to, frame);
-    return;
+  if (payload.size() > Parcels::kPartBytes) {
+    if (!route || level < kSecondLevel) return;
+    const bool is_clear = sessions_->speaks_in_clear_to(to);
+    return parcels_.post(now, to,
+                         is_clear ? seal_packed(options_.keys, options_.self, to, payload) : payload);
   }
-  if (route) send_datagram(route->second ? paths_.choice(to).datagrams : 0, to, *route, frame);
+  const std::optional<std::string> frame = sessions_->seal(now, to, payload);
+  if (!frame) return;
+  if (route) send_datagram(route->second ? paths_.choice(to).datagrams : 0, to, *route, *frame);
   // Any process of the region may be asked for changes, and those may say that it is the node by now.
   if (const std::optional<Endpoint> stray = routes_.stray(now, to); stray && is_request)
-    send_datagram(0, to, {*stray}, frame);
+    send_datagram(0, to, {*stray}, *frame);
 }
 
 void Transport::queue_datagram(const Endpoint& to, std::string frame) {
@@ -310,6 +323,7 @@ void Transport::queue_datagram(const Endpoint& to, std::string frame) {
 }
 
 void Transport::flush() {
+  if (trunk_ == nullptr) sessions_->set_level(local_now(), level_from_wire(stamp().level()));
   brief_branches();
   follow_trunk();
   flush_datagrams();
@@ -349,44 +363,79 @@ void Transport::read_datagrams(std::size_t network, Fd ControlSockets::* socket)
     if (!is_priority && sockets_[0].priority && has_priority_input()) read_priority();
     const Instant now = local_now();
     for (std::size_t i = 0; i < datagrams.size(); ++i) {
-      const std::optional<NodeId> sender = take_frame(datagrams[i], now, Way::kDatagram, network);
-      if (sender && network == 0) hear(now, *sender, batch.sender(i), /*may_be_old=*/nonce_.has_value());
+      const Endpoint source = batch.sender(i);
+      if (!crosses_at_once(datagrams[i], now, network)) continue;
+      const std::optional<NodeId> sender =
+          take_datagram(datagrams[i], now, {Way::kDatagram, network, &source});
+      if (sender && network == 0) hear(now, *sender, source, /*may_be_old=*/nonce_.has_value());
     }
     if (!batch.was_full() || (!is_priority && local_now() >= end)) break;
   }
   flush_datagrams();
 }
 
-std::optional<NodeId> Transport::take_frame(std::string_view bytes, Instant now, Way way,
-                                            std::optional<std::size_t> network) {
-  const std::optional<Frame> frame = open_frame(options_.keys, options_.self, bytes);
-  if (!frame || !versions_.admits(now, *frame)) {
+// Returns its sender if it is authentic, and no repeat.
+std::optional<NodeId> Transport::take_datagram(std::string_view bytes, Instant now, const Origin& origin) {
+  std::string room = std::move(room_);  // A delivery may lead here again.
+  const Opened opened = sessions_->open(now, bytes, room);
+  const bool is_taken = take(opened, now, origin);
+  room_ = std::move(room);
+  return is_taken ? std::optional(opened.frame.sender) : std::nullopt;
+}
+
+bool Transport::take(const Opened& opened, Instant now, const Origin& origin) {
+  using enum Opened::Verdict;
+  if (!opened.answers.empty()) answer(opened, origin);
+  const bool is_fresh = opened.verdict == kFresh && versions_.admits(now, opened.frame);
+  if (is_fresh) {
+    take_frame(opened.frame, now, origin);
+  } else if (opened.verdict == kEarly) {
+    ++counters_.messages_shed;
+  } else if (opened.verdict == kRefused || opened.verdict == kFresh) {
     ++counters_.messages_refused;
-    return std::nullopt;
   }
-  if (way == Way::kStream && !frame->is_feed_message() && !frame->payload.empty())
-    unanswered_.erase(frame->sender);
-  if (frame->is_feed_message()) {
-    bypassing_.erase(frame->sender);
-    if (way == Way::kDatagram) bypassing_.insert(frame->sender);
+  return is_fresh;
+}
+
+// The peer may have no route yet, or may have sent from a socket that it does not read.
+void Transport::answer(const Opened& opened, const Origin& origin) {
+  const NodeId peer = opened.frame.sender;
+  if (is_cut(options_.self, peer) || is_cut(peer, options_.self)) return;
+  const std::optional<Routes::Route> route = route_to(local_now(), peer);
+  const Endpoint* const source = origin.source;
+  const bool is_elsewhere =
+      source != nullptr && (!route || (route->address != *source && route->second != *source));
+  for (const std::string& datagram : opened.answers) {
+    if (route) send_datagram(0, peer, *route, datagram);
+    if (route && route->second) send_datagram(1, peer, *route, datagram);
+    if (is_elsewhere) send_datagram(*origin.network, peer, {.address = *source, .second = *source}, datagram);
   }
-  if (frame->is_reminder() && is_cut(frame->sender, options_.self)) return frame->sender;
-  std::optional<Duration> delay = options_.faults == nullptr || frame->is_reminder()
+}
+
+void Transport::take_frame(const Frame& frame, Instant now, const Origin& origin) {
+  const auto [way, network, source] = origin;
+  if (way == Way::kStream && !frame.is_feed_message() && !frame.payload.empty())
+    unanswered_.erase(frame.sender);
+  if (frame.is_feed_message()) {
+    bypassing_.erase(frame.sender);
+    if (way == Way::kDatagram) bypassing_.insert(frame.sender);
+  }
+  if (frame.is_reminder() && is_cut(frame.sender, options_.self)) return;
+  std::optional<Duration> delay = options_.faults == nullptr || frame.is_reminder()
                                       ? 0ns
-                                      : options_.faults->cross(frame->sender, options_.self, random_);
-  if (delay && network && options_.second && options_.faults != nullptr && !frame->is_reminder()) {
+                                      : options_.faults->cross(frame.sender, options_.self, random_);
+  if (delay && way == Way::kStream && options_.second && options_.faults != nullptr) {
     const std::optional<Duration> more =
-        options_.faults->cross_on(*network, frame->sender, options_.self, random_);
+        options_.faults->cross_on(*network, frame.sender, options_.self, random_);
     delay = more ? *delay + *more : more;
   }
-  if (!delay || frame->payload.empty()) return frame->sender;
-  if (network && way == Way::kDatagram) paths_.note_arrival(now, frame->sender, *network);
+  if (!delay || frame.payload.empty()) return;
+  if (network && way == Way::kDatagram) paths_.note_arrival(now, frame.sender, *network);
   if (*delay == 0ns) {
-    arrive(*frame, now);
-  } else if (!delayed_.push(now + *delay, *frame)) {
+    arrive(frame, now);
+  } else if (!delayed_.push(now + *delay, frame)) {
     ++counters_.messages_shed;
   }
-  return frame->sender;
 }
 
 void Transport::arrive(const Frame& frame, Instant now) {
@@ -416,6 +465,7 @@ void Transport::deliver_for_a_turn() {
     const FrameQueue::Entry due = slow_reminders_.pop();
     if (wire::Envelope reminder; reminder.ParseFromString(due.payload)) transmit(due.sender, reminder);
   }
+  while (unopened_.first_time() <= start) take_datagram(unopened_.pop().payload, start);
   while (delayed_.first_time() <= start && local_now() < start + kTurnLength) {
     const FrameQueue::Entry due = delayed_.pop();
     if (!is_cut(due.sender, options_.self)) arrive(due.frame(), start);
@@ -434,7 +484,7 @@ void Transport::deliver(const Frame& frame) {
   alignas(std::max_align_t) std::array<char, 16384> room;
   google::protobuf::Arena arena(room.data(), room.size());
   wire::Envelope& message = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
-  if (!frame.parse(message)) {
+  if (!frame.parse(message) || (message.has_feed() && !notary_.admits(frame.sender, message))) {
     ++counters_.messages_refused;
     return;
   }
@@ -447,9 +497,16 @@ void Transport::deliver(const Frame& frame) {
   receiver_(now, frame.sender, message);
 }
 
+// In the clear it holds a whole frame, and otherwise only the payload.
 void Transport::on_parcel(NodeId from, const wire::Parcel& parcel) {
+  if (is_in_parcel_) return;  // They could nest until the stack ends.
   const std::optional<std::string> bytes = parcels_.receive(local_now(), from, parcel);
-  if (bytes) take_frame(*bytes, local_now(), Way::kDatagram);
+  if (!bytes) return;
+  const std::optional<Frame> clear =
+      sessions_->takes_clear(local_now()) ? open_frame(options_.keys, options_.self, *bytes) : std::nullopt;
+  is_in_parcel_ = true;
+  take_frame({from, clear ? clear->payload : *bytes}, local_now(), {});
+  is_in_parcel_ = false;
 }
 
 bool Transport::is_cut(NodeId from, NodeId to) const {

@@ -22,6 +22,7 @@
 #include "net/event_loop.h"
 #include "net/faults.h"
 #include "net/frame_queue.h"
+#include "net/notary.h"
 #include "net/parcels.h"
 #include "net/routes.h"
 #include "net/socket.h"
@@ -46,7 +47,7 @@ struct TransportCounters {
   std::uint64_t messages_sent = 0;
   std::uint64_t bytes_sent = 0;  // With IP and UDP or TCP headers, and an acknowledgement for each TCP frame.
   std::uint64_t messages_received = 0;
-  std::uint64_t messages_refused = 0;  // Malformed, unauthenticated or of another version.
+  std::uint64_t messages_refused = 0;  // Malformed, unauthenticated, revoked or of another version.
   std::uint64_t messages_shed =
       0;  // Lost here, on the way in or out, to a full or stale queue or a missing route.
 
@@ -73,7 +74,7 @@ struct TransportCounters {
 //
 // An allocator's slice threads each have a *branch* of its transport, the *trunk*. A branch has a socket of
 // its own on the same port, and the first gets all slice messages. A branch has no connections, and
-// takes keys, addresses and the stamp from the trunk.
+// takes addresses and the stamp from the trunk. They share their sessions.
 //
 // A node with a second address has all these sockets twice. Its Paths choose between them.
 class Transport final : public Outbox {
@@ -87,7 +88,8 @@ class Transport final : public Outbox {
   [[nodiscard]] static absl::StatusOr<std::unique_ptr<Transport>> open(EventLoop& loop,
                                                                        TransportOptions options,
                                                                        Receiver receiver, Sockets given = {});
-  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Sockets sockets);
+  Transport(EventLoop& loop, TransportOptions options, Receiver receiver, Sockets sockets,
+            Transport* trunk = nullptr);
   ~Transport() override;
 
   // For the thread of `loop`, which must not run yet. Branches are numbered from 0, and must end before their
@@ -111,6 +113,7 @@ class Transport final : public Outbox {
 
   void set_keys(Keyring keys);
   [[nodiscard]] const Keyring& keys() const { return options_.keys; }
+  [[nodiscard]] Sessions& sessions() const { return *sessions_; }
 
   // It is asked for what to add to each message.
   void set_stamper(Stamper stamper) { stamper_ = std::move(stamper); }
@@ -126,8 +129,8 @@ class Transport final : public Outbox {
   // what is queued and reads the socket again. Call it after each round of the loop.
   void deliver_waiting(Duration longest = kTurnLength);
   [[nodiscard]] Instant next_deadline() const {
-    return std::min({slices_.first_time(), delayed_.first_time(), slow_reminders_.first_time(),
-                     parcels_.next_deadline(), paths_.next_deadline()});
+    return std::min({slices_.first_time(), delayed_.first_time(), unopened_.first_time(),
+                     slow_reminders_.first_time(), parcels_.next_deadline(), paths_.next_deadline()});
   }
 
   // On a server, any thread can see at little cost whether a reminder has come that is not yet delivered. The
@@ -154,7 +157,6 @@ class Transport final : public Outbox {
  private:
   // What a trunk tells its branches.
   struct Briefing {
-    Keyring keys;
     Routes routes;
     wire::Envelope stamp;
     std::map<NodeId, Paths::Choice> choices;
@@ -169,6 +171,13 @@ class Transport final : public Outbox {
 
   enum class Way : std::uint8_t { kDatagram, kStream };
 
+  // How a frame came. One that another carried has no network or source.
+  struct Origin {
+    Way way;
+    std::optional<std::size_t> network;
+    const Endpoint* source;
+  };
+
   void brief_branches();
   void follow_trunk();
   void hear(Instant now, NodeId node, const Endpoint& source, bool may_be_old);
@@ -181,12 +190,15 @@ class Transport final : public Outbox {
   [[nodiscard]] Paths::Choice choose_path(Instant now, NodeId to, const Routes::Route& route,
                                           const wire::Envelope& message);
   void send_datagram(std::size_t network, NodeId to, const Routes::Route& route, std::string frame);
-  void bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& frame, Level level);
+  void bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& payload, Level level);
   [[nodiscard]] bool has_priority_input() const;
   void read_priority();
   void read_datagrams(std::size_t network, Fd ControlSockets::* socket);
-  std::optional<NodeId> take_frame(std::string_view bytes, Instant now, Way way,
-                                   std::optional<std::size_t> network = {});
+  std::optional<NodeId> take_datagram(std::string_view bytes, Instant now, const Origin& origin = {});
+  [[nodiscard]] bool crosses_at_once(std::string_view datagram, Instant now, std::size_t network);
+  bool take(const Opened& opened, Instant now, const Origin& origin);
+  void answer(const Opened& opened, const Origin& origin);
+  void take_frame(const Frame& frame, Instant now, const Origin& origin);
   void arrive(const Frame& frame, Instant now);
   void deliver_for_a_turn();
   void deliver(const Frame& frame);
@@ -195,6 +207,8 @@ class Transport final : public Outbox {
 
   EventLoop& loop_;
   TransportOptions options_;
+  std::shared_ptr<Sessions> sessions_;
+  std::string room_;  // For the payload of a datagram.
   Receiver receiver_;
   Stamper stamper_;
   Routes routes_;
@@ -213,9 +227,11 @@ class Transport final : public Outbox {
   DatagramSender second_sender_{sockets_[1].datagrams};
   DatagramSender other_family_sender_{other_family_};
   DeltaPacker packer_;
+  Notary notary_{options_.self, options_.keys};
   StreamSender stream_sender_;
   std::array<std::optional<StreamListener>, kNetworks> stream_listeners_;
   Parcels parcels_;
+  bool is_in_parcel_ = false;
   std::set<NodeId> bypassing_;  // Those whose last message of the feed was a datagram.
   std::map<NodeId, Questions> unanswered_;
 
@@ -227,6 +243,7 @@ class Transport final : public Outbox {
 
   FrameQueue slices_;          // By when each arrived.
   FrameQueue delayed_;         // By when each is due. Only link faults put any here.
+  FrameQueue unopened_;        // Likewise, for the faults of one network.
   FrameQueue slow_reminders_;  // Likewise, but on their way out. Each names its receiver.
   std::mt19937_64 random_;
 };

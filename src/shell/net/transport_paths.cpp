@@ -40,6 +40,16 @@ void Transport::send_datagram(std::size_t network, NodeId to, const Routes::Rout
   network == 0 ? queue_datagram(address, std::move(frame)) : second_sender_.add(address, std::move(frame));
 }
 
+// A network's faults come before the opening, or the copy on the other network would pass for a repeat.
+bool Transport::crosses_at_once(std::string_view datagram, Instant now, std::size_t network) {
+  if (!options_.second || options_.faults == nullptr || datagram.size() < kFrameOverhead) return true;
+  const NodeId sender = FrameHeader::read(datagram).sender;
+  if (Frame{sender, datagram.substr(kHeaderBytes)}.is_reminder()) return true;
+  const std::optional<Duration> delay = options_.faults->cross_on(network, sender, options_.self, random_);
+  if (delay > 0ns && !unopened_.push(now + *delay, {sender, datagram})) ++counters_.messages_shed;
+  return delay == 0ns;
+}
+
 void Transport::send_path_check(NodeId to, const wire::PathCheck& check) {
   if (const std::optional<Routes::Route> route = route_to(local_now(), to); !route || !route->second) return;
   wire::Envelope message;

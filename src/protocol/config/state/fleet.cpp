@@ -11,6 +11,7 @@
 #include "base/excerpt.h"
 #include "base/units.h"
 #include "config/state/region_limits.h"
+#include "wire/features.h"
 
 namespace tidegate {
 namespace {
@@ -116,7 +117,14 @@ std::optional<Refusal> check_version(const Change& change, ConfigVersion version
                  fmt::format("the fleet is at version {}, not {}", version, change.if_region_version())};
 }
 
-std::optional<Refusal> take_step(const wire::ServerChange& change, Region& region) {
+// It goes by the date, so that it also passes the serials of a region that was made anew with the same key.
+void revoke_key(NodeId server, std::int64_t unix_ms, Region& region) {
+  if (!has(region.level, kSealedTraffic)) return;
+  KeySerial& serial = region.key_serials[server];
+  serial = std::max<KeySerial>(serial + 1, std::clamp<std::int64_t>(unix_ms / 1000, 0, 4'000'000'000));
+}
+
+std::optional<Refusal> take_step(const wire::ServerChange& change, std::int64_t unix_ms, Region& region) {
   const NodeId id = node_id(Role::kServer, change.index());
   const auto server = std::ranges::lower_bound(region.servers, id, {}, &RosterEntry::id);
   const auto refuse = [&](absl::StatusCode code, const char* cause) {
@@ -129,6 +137,11 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
         server,
         {.id = id, .address = change.address(), .state = ServerState::kJoining, .zone = change.zone()});
     ++region.roster_version;
+    return std::nullopt;
+  }
+  // A key may have been issued for a server that was never added.
+  if (change.step() == wire::ServerChange::REVOKE) {
+    revoke_key(id, unix_ms, region);
     return std::nullopt;
   }
   if (server == region.servers.end() || server->id != id) {
@@ -152,6 +165,7 @@ std::optional<Refusal> take_step(const wire::ServerChange& change, Region& regio
     case wire::ServerChange::REMOVE:
       if (!server->stopped) return refuse(absl::StatusCode::kAborted, "may still be forwarding");
       region.servers.erase(server);
+      if (change.revokes_key()) revoke_key(id, unix_ms, region);
       // It may come back in another zone. A replica that missed this must not count it in the old one.
       if (counts_zones(region)) ++region.limits_version;
       ++region.roster_version;
@@ -179,8 +193,8 @@ std::optional<Refusal> check_enough_stay(const wire::ServerChange& change, const
 }
 
 const char* step_name(wire::ServerChange::Step step) {
-  constexpr std::array kNames = {"added",   "admitted", "draining",  "stopped",
-                                 "removed", "cordoned", "uncordoned"};
+  constexpr std::array kNames = {"added",   "admitted", "draining",   "stopped",
+                                 "removed", "cordoned", "uncordoned", "has its key revoked"};
   return kNames.at(step);
 }
 
@@ -211,6 +225,10 @@ wire::RegionSpec to_spec(const Region& region) {
     node.set_cordoned(server.cordoned);
     node.set_zone(server.zone);
   }
+  for (const auto& [server, serial] : region.key_serials) {
+    spec.add_rekeyed_servers(server.index);
+    spec.add_key_serials(serial);
+  }
   const auto add_replica = [&region](const ReplicaEntry& replica, NodeSpecs& specs) {
     wire::NodeSpec& node = add_node(replica, specs);
     if (region.replica_zones.contains(replica.id)) node.set_zone(region.replica_zones.at(replica.id));
@@ -238,6 +256,8 @@ Region to_region(const wire::RegionSpec& spec) {
                               static_cast<ServerState>(state), node.stopped(), node.cordoned(), node.zone()});
   }
   std::ranges::sort(region.servers, {}, &RosterEntry::id);
+  for (int i = 0; i < std::min(spec.rekeyed_servers_size(), spec.key_serials_size()); ++i)
+    region.key_serials[node_id(Role::kServer, spec.rekeyed_servers(i))] = spec.key_serials(i);
   return region;
 }
 
@@ -250,6 +270,9 @@ wire::RegionSpec region_delta(const Region& before, const Region& after) {
   for (const RosterEntry& server : before.servers) {
     if (find_server(after, server.id) == nullptr) changed.servers.push_back({.id = server.id});
   }
+  std::erase_if(changed.key_serials, [&](const auto& each) {
+    return least_serial(before.key_serials, each.first) == each.second;
+  });
   return to_spec(changed);
 }
 
@@ -259,6 +282,7 @@ Region apply_region_delta(const Region& before, const wire::RegionSpec& delta) {
   std::ranges::set_union(changed, before.servers, std::back_inserter(after.servers), {}, &RosterEntry::id,
                          &RosterEntry::id);
   std::erase_if(after.servers, [](const RosterEntry& server) { return server.address.empty(); });
+  after.key_serials.insert(before.key_serials.begin(), before.key_serials.end());
   return after;
 }
 
@@ -301,7 +325,7 @@ std::optional<Refusal> Fleet::create(const wire::RegionSpec& spec, Effects& effe
 std::optional<Refusal> Fleet::change(const wire::ServerChange& change, Effects& effects) {
   if (auto refusal = check_version(change, version)) return refusal;
   Region next = region;
-  if (auto refusal = take_step(change, next)) return refusal;
+  if (auto refusal = take_step(change, effects.unix_ms, next)) return refusal;
   if (effects.rules != wire::FIRST_RULES) {
     if (auto refusal = check_enough_stay(change, region, next)) return refusal;
     if (auto refusal = change.step() == wire::ServerChange::ADD ? check_new_region(next) : std::nullopt)

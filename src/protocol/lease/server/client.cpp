@@ -285,6 +285,7 @@ LeaseState LeaseClient::lease_state(Instant now) const {
 }
 
 bool LeaseClient::is_leaving() const {
+  if (is_revoked_) return true;
   return context_.version != 0 &&
          context_.roster.state_of(context_.self).value_or(ServerState::kLeaving) == ServerState::kLeaving;
 }

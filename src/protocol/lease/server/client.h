@@ -137,7 +137,13 @@ class LeaseClient {
   // For a while now, other servers have been seen to hold leases, or to hear a majority of the replicas.
   [[nodiscard]] bool are_others_served(Instant now) const;
 
-  [[nodiscard]] bool is_active() const { return context_.roster.is_active(context_.self); }
+  // Without its key it cannot learn that it has left the roster, so it acts as if it had.
+  void set_revoked(Instant now, bool is_revoked) {
+    is_revoked_ = is_revoked;
+    settle(now);
+  }
+
+  [[nodiscard]] bool is_active() const { return !is_revoked_ && context_.roster.is_active(context_.self); }
   [[nodiscard]] std::uint64_t leases_won() const { return renewer_.leases_won(); }
   [[nodiscard]] std::uint64_t revocations() const { return revocations_; }
 
@@ -176,6 +182,7 @@ class LeaseClient {
 
   std::uint64_t revocations_ = 0;
   bool greeted_ = false;
+  bool is_revoked_ = false;
   bool owns_disk_ = false;
   bool has_served_ = false;
   bool needs_peers_table_ = false;  // Neither a replica nor a proof keeps it current, and it needs to be.

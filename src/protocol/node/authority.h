@@ -1,0 +1,36 @@
+#pragma once
+
+#include "base/node_id.h"
+#include "base/time.h"
+#include "wire/envelope.pb.h"
+
+// What a node takes from a server, whose key may be stolen. The transport has proved who the sender is.
+// docs/keys.md lists what such a server can still do.
+namespace tidegate {
+
+// False if only an allocator may say this to `to`, or if it is said in another server's name.
+[[nodiscard]] bool may_say(NodeId from, NodeId to, const wire::Envelope& message);
+
+// Each change that a peer passes on bears an allocator's signature (net/notary.h), but a peer's copy of its
+// whole table cannot. So a server that has its own key borrows one only as it starts, while no allocator
+// serves it, and gives it up as soon as one does.
+class BorrowingRule {
+ public:
+  explicit BorrowingRule(Instant started) : served_at_(started) {}
+
+  // Whether nobody on this machine may take the message. The standby gets the rest too.
+  [[nodiscard]] bool refuses(Instant now, NodeId from, const wire::Envelope& message);
+
+  // Whether this process must not. `has_forwarded` is whether it has had a lease or an even share.
+  [[nodiscard]] bool declines(NodeId from, const wire::Envelope& message, bool has_forwarded);
+
+  [[nodiscard]] bool has_borrowed() const { return has_borrowed_; }
+  void note_given_up() { has_borrowed_ = false; }
+
+ private:
+  Instant served_at_;
+  bool has_borrowed_ = false;
+  bool has_forwarded_ = false;
+};
+
+}  // namespace tidegate
