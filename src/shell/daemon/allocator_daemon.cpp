@@ -9,6 +9,7 @@
 #include "admin/key_routes.h"
 #include "admin/service.h"
 #include "base/status.h"
+#include "daemon/certificate_watch.h"
 #include "daemon/control_port.h"
 #include "daemon/daemons.h"
 #include "daemon/disk_post.h"
@@ -79,6 +80,7 @@ class AllocatorDaemon {
   EventLoop loop_;
   Process process_;
   std::optional<ControlPort> control_;
+  std::optional<CertificateWatch> certificate_;
   std::unique_ptr<consensus::Disk> disk_;
   std::optional<store::SharedNumber> memory_;  // For ReplicaOptions::last_applied.
   consensus::Index remembered_ = 0;
@@ -117,11 +119,12 @@ absl::Status AllocatorDaemon::start(const RegionFile& file, Consent consent) {
   TIDEGATE_ASSIGN(control_, ControlPort::open(loop_, file, self_, process_.faults(),
                                               std::bind_front(&AllocatorDaemon::receive, this)));
   TIDEGATE_TRY(open_node(file, consent));
+  certificate_.emplace(file, self_);
   monitor_ = Monitor::start(MonitorHost<AllocatorNode>{
       self_, file.directory_of(self_), std::bind_front(&AllocatorDaemon::post, this), &control_->transport(),
       [this] { return counters(); }, api_urls(file),
       [this](Instant now) { return look_for_problems(now, *node_, problems(now)); }, /*last_stalled=*/{},
-      consent.trust_disk});
+      consent.trust_disk, [this] { return certificate_->life(); }});
   TIDEGATE_TRY(open_admin_port(file));
   spdlog::info("started: control {}, API {}", entry.control, admin_->url());
   return absl::OkStatus();
@@ -165,7 +168,11 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
                                 .threads = 2},
                        .token_file = file.token_file};
   options.host_problems = std::bind_front(&AllocatorDaemon::problems, this);
-  options.host_notes = [this](Instant) { return monitor_->notes(); };
+  options.host_notes = [this](Instant) {
+    std::vector<std::string> notes = monitor_->notes();
+    certificate_->add_warning(/*as_problem=*/false, notes);
+    return notes;
+  };
   options.check_removal = std::bind_front(&Monitor::check_removal, monitor_.get());
   options.count_quotas = std::bind_front(&Monitor::count_quotas, monitor_.get());
   http::Router router;
@@ -181,6 +188,7 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
 std::vector<std::string> AllocatorDaemon::problems(Instant now) {
   std::vector<std::string> lines = control_->problems(now, *node_);
   std::ranges::move(monitor_->problems(), std::back_inserter(lines));
+  certificate_->add_warning(/*as_problem=*/true, lines);
   if (admin_ && !admin_->follows_token_file())
     lines.push_back("cannot read the token file, and keeps old tokens, see `tidegate token list`: " +
                     to_string(self_));
@@ -243,6 +251,7 @@ void AllocatorDaemon::remember_progress() {
 void AllocatorDaemon::review(Instant now) {
   next_review_ = now + kReviewInterval;
   remember_progress();
+  certificate_->look(now);
   const consensus::ReplicaStatus status = node_->replica().status();
   std::string condition = fmt::format("{} in term {}{}{}", status.phase, status.term,
                                       status.problem.empty() ? "" : ": ", status.problem);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/status.h"
+#include "http/certificate.h"
 #include "http/server.h"
 #include "http/session.h"
 #include "http/stream.h"
@@ -41,7 +42,28 @@ absl::StatusOr<Certificate> load_certificate(const std::string& certificate, con
   return context;
 }
 
+CertificateLife::Time time_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return CertificateLife::Time(std::chrono::seconds(timegm(&parts)));
+}
+
+CertificateLife life_of(const X509* certificate) {
+  return {time_of(X509_get0_notBefore(certificate)), time_of(X509_get0_notAfter(certificate))};
+}
+
 }  // namespace
+
+absl::StatusOr<CertificateLife> CertificateLife::load(const std::string& certificate_file,
+                                                      const std::string& key_file) {
+  TIDEGATE_ASSIGN(const Certificate context, load_certificate(certificate_file, key_file));
+  CertificateLife first = life_of(SSL_CTX_get0_certificate(context->native_handle()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context->native_handle(), &chain);
+  for (int i = 0; i < sk_X509_num(chain); ++i)
+    first = std::ranges::min(first, life_of(sk_X509_value(chain, i)), {}, &CertificateLife::until);
+  return first;
+}
 
 absl::StatusOr<std::unique_ptr<Server>> Server::start(ServerOptions options, Router router) {
   if (options.tls_certificate_file.empty() != options.tls_key_file.empty()) {

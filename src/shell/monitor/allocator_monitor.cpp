@@ -191,9 +191,10 @@ class AllocatorMonitor final : public Monitor {
         [this](Instant at, AllocatorNode&) { return thread_.host().look_for_problems(at); },
         [this, reply](Instant later, const std::function<std::size_t()>& count) {
           with_busiest(later, [this, reply, problems = count()](const telemetry::Busiest& busiest) {
-            reply(render_metrics(AllocatorMetrics{seen_.fleet, seen_.counters, seen_.groups, seen_.members,
-                                                  rollouts_.delay(), rollouts_.times_late(), busiest,
-                                                  keeper_.health(), problems}));
+            reply(render_metrics(
+                AllocatorMetrics{seen_.fleet, seen_.counters, seen_.groups, seen_.members, rollouts_.delay(),
+                                 rollouts_.times_late(), busiest, keeper_.health(), problems,
+                                 thread_.host().certificate ? thread_.host().certificate() : std::nullopt}));
           });
         });
     return absl::OkStatus();

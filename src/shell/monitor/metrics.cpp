@@ -278,6 +278,13 @@ http::Response render_metrics(const AllocatorMetrics& metrics) {
   add_fleet(out, metrics.fleet);
   out.gauge("status_problems", "How many problems `tidegate status` shows on this replica.")
       .add(metrics.problems);
+  if (const auto& life = metrics.certificate) {
+    out.gauge("api_certificate_expiry_timestamp_seconds",
+              "When the API's certificate, or one in its chain, expires.")
+        .add(life->until.time_since_epoch().count());
+    out.gauge("api_certificate_expires_soon", "1 in its last 30 days, or the last fifth of a short life.")
+        .add(life->ends_soon(http::CertificateLife::now()));
+  }
   out.gauge("groups", "Groups in the configuration.").add(metrics.groups);
   out.gauge("members", "Addresses and prefixes in all groups.").add(metrics.members);
   out.counter("allocator_slice_entries_total", "Slice entries sent.").add(metrics.counters.slice_entries);

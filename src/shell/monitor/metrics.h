@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/counters.h"
+#include "http/certificate.h"
 #include "http/message.h"
 #include "node/status.h"
 #include "packet/verdict.h"
@@ -55,6 +56,7 @@ struct AllocatorMetrics {
   telemetry::Busiest busiest;
   OwnHealth health;
   std::size_t problems = 0;
+  std::optional<http::CertificateLife> certificate;
 };
 
 [[nodiscard]] http::Response render_metrics(const ServerMetrics& metrics);

@@ -14,6 +14,7 @@
 #include "base/node_id.h"
 #include "base/time.h"
 #include "consensus/old_disks/history.h"
+#include "http/certificate.h"
 #include "http/router.h"
 #include "packet/verdict.h"
 #include "wire/outbox.h"
@@ -63,6 +64,8 @@ struct MonitorHost {
   std::function<Instant(Instant now)> last_stalled;
 
   bool trusts_disk = false;  // The allocator was started with --trust-disk.
+
+  std::function<std::optional<http::CertificateLife>()> certificate;  // Of its API. Any thread may call it.
 
   std::vector<NodeId> allocators;  // On a server: those of its file, which it knows without a table.
 
