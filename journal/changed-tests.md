@@ -679,3 +679,9 @@ offering the cap, and [one flow did not](bugs/one-flow-backs-off.md) in one run 
 | --- | --- | --- |
 | `ShardsInDebt.*` and `Shards.OfAllOfAnOwnersBallotsWaitForEachOther` | All of the owner's shards are in use, and not only the one in debt. The assertions stand | They test the notice, which [one busy shard no longer gets](moving-shards.md). A new test has the old scene |
 | `FloorKnownIssue.ShardsThatReturnUnder*` | It is the ordinary `AReplicaThatReturns.CostsFlowsBetweenFullCapsNoFloor` | It passes |
+
+## For sealed control traffic
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `Ports.RecordedMessagesDoNoHarmWhenReplayedCutShortOrRedirected` | Every node must turn away every copy. Before, the receiver took the whole ones. It counts the refused and the shed together | A datagram that names a peer with no session cannot be told from one sent before a restart, and is shed |

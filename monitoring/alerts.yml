@@ -121,6 +121,14 @@ groups:
           summary: "{{ $value }} node(s) cannot use the {{ $labels.network }} control network to reach some peer."
           runbook: docs/monitoring.md#tidegatecontrolnetworkfailing
 
+      - alert: TidegateCertificateExpires
+        expr: tidegate_api_certificate_expires_soon == 1
+        labels:
+          severity: warning
+        annotations:
+          summary: "The API's certificate on {{ $labels.instance }} expires soon."
+          runbook: docs/monitoring.md#tidegatecertificateexpires
+
       # Whatever `tidegate status` names, and so also some of the above.
       - alert: TidegateRegionUnhealthy
         expr: max by (region) (tidegate_status_problems) > 0

@@ -68,6 +68,17 @@ tests:
         exp_samples: [{labels: '{alertname="TidegateOutagePolicyInUse",policy="even-shares"}', value: 1}]
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60s, exp_samples: []}
 
+  - name: a certificate near its end raises an alert until it is renewed
+    interval: 5s
+    input_series:
+      - {series: 'tidegate_api_certificate_expires_soon{instance="a0"}', values: 1x5 0x10}
+      - {series: 'tidegate_api_certificate_expires_soon{instance="a1"}', values: 0x15}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10s
+        exp_samples: [{labels: '{alertname="TidegateCertificateExpires",instance="a0"}', value: 1}]
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 60s, exp_samples: []}
+
   - name: a problem of status raises an alert if it lasts, on whichever replica shows it
     interval: 5s
     input_series:
