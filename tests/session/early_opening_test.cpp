@@ -72,6 +72,95 @@ TEST_F(EarlyOpening, FreesTheRestAsTheLeaseAndTheGraceEnd) {
   EXPECT_GT(slice(1), 0.95);
 }
 
+// The last owner's outlines are to be had, and its longest debt was 300 ms.
+class OutlinedOpening : public EarlyOpening {
+ protected:
+  // Server 1 wants the whole cap.
+  void lose_server_0(const Outline& outline, const Outline& floor = {.token_debt = kUnrecordedDebt}) {
+    servers[1].packet = 10'000;
+    pass(2s);
+    new_owner();
+    owner_lease.inherited_token_debt = 300ms;
+    servers[0].connected = servers[0].renews_short = false;
+    pass(5ms);
+    OutlineBook book{.floor = floor};
+    book.apply({kCap, outline});
+    service.tell(now, 0,
+                 {.ballot = owner_lease.ballot, .inherited = std::make_shared<const OutlineBook>(book)});
+    pass(short_lease - 5ms);
+    prove_lapsed(0);
+  }
+
+  [[nodiscard]] Ledger& ledger() { return const_cast<Account*>(service.account(kCap))->ledger(); }
+  [[nodiscard]] double handed_out() {
+    return to_fraction(ledger().granted(1) + ledger().pool_share() + ledger().free(now));
+  }
+};
+
+TEST_F(OutlinedOpening, WaitsOnlyForTheDebtOfTheFloor) {
+  lose_server_0({});
+  pass(kUnrecordedDebt - 1ms);
+  EXPECT_FALSE(service.allocating());
+  pass(3ms);
+  EXPECT_TRUE(service.allocating());
+}
+
+TEST_F(OutlinedOpening, ACapWithALongerDebtWaitsForThat) {
+  lose_server_0({.token_debt = 100ms});
+  pass(99ms);
+  ASSERT_TRUE(service.allocating());
+  EXPECT_EQ(ledger().pool_share() + ledger().free(now), 0);
+  EXPECT_GT(ledger().next_change(now), now);
+  EXPECT_LT(ledger().next_change(now), now + 3ms);
+}
+
+TEST_F(OutlinedOpening, WithholdsNothingForAServerThatHoldsNothing) {
+  lose_server_0({.holders = {{1}}});
+  pass(100ms);
+  EXPECT_GT(handed_out(), 0.99);
+}
+
+TEST_F(OutlinedOpening, WithholdsAllForOneThatMayHoldSomething) {
+  lose_server_0({.holders = {{0, 1}}});
+  pass(100ms);
+  EXPECT_EQ(ledger().withheld(now) + ledger().charged(0), 3 * kWholeCap / 8);
+}
+
+TEST_F(OutlinedOpening, MayOverdrawAtOnceIfTheLastOwnerHasNot) {
+  lose_server_0({});
+  pass(50ms);
+  EXPECT_TRUE(ledger().may_overdraw(now));
+}
+
+TEST_F(OutlinedOpening, PausesIfTheLastOwnerMayHaveOverdrawnThatCap) {
+  lose_server_0({.overdraws = true});
+  pass(kOverdraftPause);
+  EXPECT_FALSE(ledger().may_overdraw(now));
+}
+
+TEST_F(OutlinedOpening, GainsNothingFromAnOwnerThatHadOnlyJustBegun) {
+  lose_server_0({}, OutlineBook{}.floor);
+  pass(299ms);
+  EXPECT_FALSE(service.allocating());
+  pass(50ms);
+  EXPECT_FALSE(ledger().may_overdraw(now));
+}
+
+TEST_F(OutlinedOpening, TheFloorFallsOnlyWhenNothingIsLeftOfWhatHadNoOutline) {
+  pass(1s);
+  service.tell(now, 0, {.ballot = owner_lease.ballot, .begins = true});
+  OutlineBook book;
+  const auto floor_after = [&](Duration span) {
+    pass(span);
+    for (const OutlineEntry& entry : service.take_outlines(0, owner_lease.ballot)) book.apply(entry);
+    return book.floor;
+  };
+  EXPECT_EQ(floor_after(kLeaseLength + kLongestTokenDebt), OutlineBook{}.floor);
+  EXPECT_EQ(floor_after(10ms).token_debt, kUnrecordedDebt);
+  EXPECT_TRUE(floor_after(1500ms).overdraws);
+  EXPECT_FALSE(floor_after(100ms).overdraws);
+}
+
 TEST_F(EarlyOpening, ALateGreetingFreesWhatWasWithheld) {
   open_without_server_0(10'000);
   let_server_0_greet();

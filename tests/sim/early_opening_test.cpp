@@ -42,11 +42,12 @@ TEST(ScriptedEarlyOpening, ThinFlowsLoseUnderHalfASecondWithAZone) {
 }
 
 // Both sides flood. Each seed has another mix of what the old owner's side holds, and of when it returns.
-void play_live_zone(std::uint64_t seed, bool random_planner) {
+void play_live_zone(std::uint64_t seed, bool random_planner, std::uint16_t zones = 0) {
   SCOPED_TRACE(seed);
   constexpr Duration kCutAt = SplitRegion::kCutAt;
   SplitRegion story(4500ms, seed);
   story.plan.conditions.random_planner = random_planner;
+  story.plan.scenario.zones = zones;
   if (seed % 4 >= 2) story.plan.conditions.shards.count = 4;
   if (seed % 3 == 0) story.offer(mbps(20), 0, 1);                                // A large slice.
   if (seed % 3 == 1) story.offer(mbps(12), 0, 4);                                // Tokens.
@@ -68,6 +69,32 @@ TEST(ScriptedEarlyOpening, KeepsTheCapWhileTheOldOwnersSideLivesAndFloods) {
 
 TEST(ScriptedEarlyOpening, KeepsTheCapWhateverTheTwoOwnersPlan) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) play_live_zone(seed, true);
+}
+
+TEST(ScriptedOutlines, KeepTheCapWhileTheOldOwnersSideLivesAndFloods) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) play_live_zone(seed, false, 3);
+}
+
+TEST(ScriptedOutlines, KeepTheCapWhateverTheTwoOwnersPlan) {
+  for (std::uint64_t seed = 0; seed < 30; ++seed) play_live_zone(seed, true, 3);
+}
+
+// In seconds of the cap.
+double loss_with_a_zone(std::uint64_t seed, Level level) {
+  SplitRegion story(5s, seed);
+  story.plan.scenario.zones = 3;
+  story.plan.level = level;
+  story.offer(mbps(15), 4, 8);
+  story.split();
+  return story.play().watched.at(0).loss.shortfall() * 5;
+}
+
+TEST(ScriptedOutlines, SpareAFullCapWhatWouldBeWithheldFromLevel3On) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    SCOPED_TRACE(seed);
+    EXPECT_LT(loss_with_a_zone(seed, kThirdLevel), 0.25);
+    EXPECT_GT(loss_with_a_zone(seed, kSecondLevel), 0.35);
+  }
 }
 
 }  // namespace

@@ -119,6 +119,19 @@ void add_rack_failures(Script& script) {
   }
 }
 
+// The first of three zones falls silent with its allocator, in the middle of a second.
+void add_zone_failures(Script& script) {
+  add_busy(script, "steady", everywhere(script));
+  const Servers zone = server_range(0, (script.servers() + 2) / 3);
+  const std::string names = server_names(zone) + " a0";
+  for (Duration at = kStay + 500ms; at + 1500ms <= script.duration(); at += 4 * kStay) {
+    script.fault(at, "pause", names);
+    script.fault(at + kStay, "kill", names);
+    script.fault(at + kStay, "start", names);
+    script.rehash(zone, at + 50ms, at + 3 * kStay);
+  }
+}
+
 void add_leader_kills(Script& script) {
   add_busy(script, "steady", server_range(0, std::max(1U, script.servers() / 8)));
   for (Duration at = kStay; at + kStay <= script.duration(); at += 2 * kStay) {
@@ -247,6 +260,10 @@ std::vector<Case> list_cases() {
       {"machine-failure", "a server falls silent, and its flows move 50 ms later",
        [](Script& script) { add_server_failures(script, Fate::kDead, 50ms); }},
       {"rack-failure", "the same for a twelfth of the servers at once", add_rack_failures},
+      {.name = "zone-failure",
+       .description = "the same for one of three zones, with its allocator",
+       .add = add_zone_failures,
+       .zones = 3},
       {"rehash", "every flow moves at once", add_rehashes},
       {"restart-all", "every server is killed, and all start at once", add_restart_of_all},
       {"all-busy", "every group sends on all servers and moves, against a 1 Mbps cap", add_all_busy},
@@ -287,6 +304,10 @@ absl::Status add_case(Scenario& scenario, std::string_view name) {
   TIDEGATE_ASSIGN(const Case* const found, find_case(name));
   if (scenario.servers < std::min<std::uint16_t>(3, found->servers) || scenario.allocators < 3)
     return invalid("a case needs at least 3 servers and 3 allocators");
+  if (found->zones != 0) {
+    scenario.zones = found->zones;
+    scenario.tolerates_zone = true;
+  }
   Script script(scenario, name);
   found->add(script);
   return absl::OkStatus();

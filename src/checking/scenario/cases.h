@@ -20,6 +20,8 @@ struct Case {
   // Its size when it is played alone.
   std::uint16_t servers = 96;
   Duration duration = 60s;
+
+  std::uint16_t zones = 0;  // If it needs any. The region then tolerates a dead one.
 };
 
 [[nodiscard]] const std::vector<Case>& all_cases();

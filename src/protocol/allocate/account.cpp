@@ -72,6 +72,15 @@ void Account::adopt_short_default(Instant now, ServerIndex server, Share held) {
   fleet_.servers[server].gone ? reclaim(now, server, true) : ledger_.adopt(now, server, held);
 }
 
+void Account::adopt_outline(Instant now, std::span<const ServerIndex> empty, Share withheld) {
+  for (const ServerIndex server : empty) {
+    claim(server);
+    ledger_.adopt(now, server, 0);
+  }
+  ledger_.limit_withheld(withheld);
+  if (!empty.empty()) defaults_.recall(now);
+}
+
 void Account::restate(Instant now, ServerIndex server) {
   if (const std::optional<Grant> grant = ledger_.restate(now, server)) fleet_.send(now, cap_.id, *grant);
   touch();

@@ -22,7 +22,7 @@ class Account {
   Account(CapId cap, FleetView& fleet)
       : cap_{.id = cap},
         fleet_(fleet),
-        ledger_(fleet.terms),
+        ledger_(fleet.terms, cap),
         pool_(cap_, ledger_, fleet),
         adviser_(cap_, fleet),
         addresses_(cap, fleet) {}
@@ -50,6 +50,10 @@ class Account {
 
   // An unlisted server holds less than the default slice, which an earlier owner may have given to others.
   void adopt_short_default(Instant now, ServerIndex server, Share held);
+
+  // For a new owner that opens: of the servers that have not greeted, these hold nothing, and the rest need
+  // no more than `withheld`.
+  void adopt_outline(Instant now, std::span<const ServerIndex> empty, Share withheld);
 
   // Sends a server its terms, if they are not the default ones.
   void restate(Instant now, ServerIndex server);

@@ -29,6 +29,7 @@ void Account::replan(Instant now, std::vector<Stranded>& stranded) {
   if (plan.fairness.full || is_full()) cap_.full_at = now;
   churn_.spend(now, plan.churn);
   carry_out(now, plan);
+  ledger_.review_outline(now);
   adviser_.follow(now, plan, claims_, ledger_);
   defaults_.stand() ? retire_idle(now) : defaults_.set_empty_claims_aside(now, claims_, ledger_, fleet_);
 }

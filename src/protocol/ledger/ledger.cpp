@@ -17,6 +17,7 @@ constexpr Duration kReleaseSlot = 1ms;
 
 std::optional<Grant> Ledger::propose(Instant now, ServerIndex server, Share slice) {
   const Share before = granted(server);
+  if (slice > before && outline_ && !call_for_record(outline_->allows_holder(server))) return std::nullopt;
   if (slice > before) slice = before + std::min(slice - before, free(now));
   if (slice < 0 || slice == before || charged(server) != before) return std::nullopt;
   Entry& entry = list(server);
@@ -50,7 +51,8 @@ void Ledger::propose_pool(Instant now, Share share, Share overdraft, Mode mode) 
     pool_.cut(pool_share_ + overdraft_);
   }
   if (mode != Mode::kLoose) overdraft = 0;
-  if (overdraft > 0 && now >= std::max(terms_.overdrafts_from, overdraft_until_ + kOverdraftPause))
+  if (overdraft > 0 && now >= overdraft_until_ && may_overdraw(now) &&
+      (!terms_.keeps_outlines || call_for_record(outline().allows_overdraft(now))))
     overdraft_until_ = now + kOverdraftLength;
   follow_pool(now);
   if (now < overdraft_until_) set_overdraft(now, std::clamp(overdraft, 0, kWholeCap));
@@ -64,7 +66,7 @@ std::optional<Meter::Reservation> Ledger::try_lend(Instant now, Area cost, Insta
   if (!loan) return std::nullopt;
   const Duration debt = pool_.debt(now);
   terms_.needed_token_debt = std::max(terms_.needed_token_debt, debt);
-  if (debt <= terms_.token_debt) return loan;
+  if (outline_allows(now, debt) && debt <= terms_.token_debt) return loan;
   pool_.cancel(*loan);
   return std::nullopt;
 }
@@ -105,6 +107,7 @@ void Ledger::adopt(Instant now, ServerIndex server, Share slice) {
   Entry& entry = list(server);
   // Until the books are known, nothing has been handed out that a release would have to be dated for.
   lower_charge(now, entry, std::min(entry.charged, slice), now < terms_.known_since ? kLongAgo : now);
+  if (slice > 0 && outline_) call_for_record(outline_->allows_holder(server));
   charged_ += slice - entry.charged;
   entry.granted = entry.charged = slice;
 }
@@ -128,6 +131,45 @@ void Ledger::dismiss(Instant now, ServerIndex server) {
   std::erase_if(entries_, [server](const Entry& entry) { return entry.server == server; });
 }
 
+void Ledger::review_outline(Instant now) {
+  if (!terms_.keeps_outlines) return;
+  const bool knows_holders =
+      listed() == terms_.servers && now >= known_since() && terms_.withheld.at(now) == 0;
+  if (!outline_ && !knows_holders) return;
+  outline().review_pool(now, now < overdraft_until_ + kOverdraftPause);
+  const bool starts_watch = outline_->review_holders(now);
+  if (starts_watch && !knows_holders) outline_->forget_holders();
+  if (starts_watch && knows_holders) {
+    std::vector<ServerIndex> holders;
+    for (const Entry& entry : entries_) {
+      if (entry.charged > 0) holders.push_back(entry.server);
+    }
+    outline_->watch_holders(now, std::move(holders), releases_.empty() ? now : releases_.back().free_from);
+  }
+  call_for_record();
+}
+
+void Ledger::note_outline_recorded() {
+  outline_->note_recorded();
+  call_for_record();
+}
+
+OutlineKeeper& Ledger::outline() {
+  if (!outline_) outline_ = std::make_unique<OutlineKeeper>();
+  return *outline_;
+}
+
+// Returns `result`.
+bool Ledger::call_for_record(bool result) {
+  if (outline_->take_call()) terms_.outlines_due.push_back(cap_);
+  return result;
+}
+
+bool Ledger::outline_allows(Instant now, Duration debt) {
+  if (debt <= kUnrecordedDebt || !terms_.keeps_outlines) return true;
+  return call_for_record(outline().allows_debt(now, debt, debt * 3 / 2));
+}
+
 std::optional<Grant> Ledger::restate(Instant now, ServerIndex server) const {
   const Entry* const entry = find(server);
   if (entry == nullptr) return std::nullopt;
@@ -148,11 +190,16 @@ Share Ledger::free(Instant now) const {
   return now < known_since() ? 0 : static_cast<Share>(std::max<std::int64_t>(0, balance(now)));
 }
 
+bool Ledger::may_overdraw(Instant now) const {
+  return now < overdraft_until_ ||
+         now >= std::max({terms_.overdrafts_from, overdrafts_from_, overdraft_until_ + kOverdraftPause});
+}
+
 bool Ledger::fits(Instant now) const { return now >= pool_debt_until_ && balance(now) >= 0; }
 
 std::int64_t Ledger::balance(Instant now) const {
   std::int64_t balance = kLedgerLimit - charged_ - reserve_;
-  balance -= terms_.withheld.at(now);
+  balance -= withheld(now);
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > now; ++later)
     balance -= later->amount;
   return balance;
@@ -161,14 +208,16 @@ std::int64_t Ledger::balance(Instant now) const {
 Instant Ledger::next_change(Instant now) const {
   const auto* const next = std::ranges::upper_bound(releases_, now, {}, &Release::free_from);
   return std::min({next == releases_.end() ? kNever : next->free_from, terms_.withheld.next_fall(now),
-                   overdraft_ > 0 ? overdraft_until_ : kNever, now < known_since() ? known_since() : kNever});
+                   overdraft_ > 0 ? overdraft_until_ : kNever, now < known_since() ? known_since() : kNever,
+                   outline_ ? outline_->next_review() : kNever});
 }
 
 void Ledger::prefetch_entries() const { prefetch_array(entries_); }
 
 bool Ledger::at_rest(Instant now) const {
   return entries_.empty() && pool_.at_rest(now) && now > overdraft_until_ + kOverdraftPause &&
-         now > known_since() + kWindow && (releases_.empty() || releases_.back().free_from + kWindow < now);
+         now > overdrafts_from_ && (!outline_ || outline_->at_rest()) && now > known_since() + kWindow &&
+         (releases_.empty() || releases_.back().free_from + kWindow < now);
 }
 
 // A plan walks the servers in order, several times, so the last place or the next is nearly always right.
@@ -220,13 +269,13 @@ Instant Ledger::take(Instant now, Share amount) {
   std::int64_t free = kLedgerLimit - charged_ - reserve_;
   Instant since = now - kWindow;
   for (auto later = releases_.rbegin(); later != releases_.rend() && later->free_from > since; ++later) {
-    if (free - later->amount < terms_.withheld.at(later->free_from - 1ns)) {
+    if (free - later->amount < withheld(later->free_from - 1ns)) {
       since = later->free_from;
       break;
     }
     free -= later->amount;
   }
-  since = std::max(since, terms_.withheld.fits_from(free));
+  if (free < most_withheld_) since = std::max(since, terms_.withheld.fits_from(free));
   since = std::max(since, known_since());
   check(free >= 0 && since <= now, "only what is free is handed out");
   return since;

@@ -3,11 +3,14 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
+#include <limits>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "enforce/meter.h"
 #include "lease/terms.h"
+#include "ledger/outline.h"
 #include "ledger/shares.h"
 #include "ledger/withheld.h"
 
@@ -33,6 +36,9 @@ struct LedgerTerms {
 
   Duration token_debt = kLongestTokenDebt;  // The longest that a pool may take to pay for a token.
   Duration needed_token_debt{};             // The longest that one has needed. The ledgers raise it.
+
+  bool keeps_outlines = false;      // Once it is set, it stays.
+  std::vector<CapId> outlines_due;  // The ledgers add their caps. Call take_outline() once for each.
 };
 
 // Only a ledger can make one, and only one can be sent to a server.
@@ -60,8 +66,8 @@ class Grant {
 // receiver starts with savings.
 class Ledger {
  public:
-  explicit Ledger(LedgerTerms& terms)
-      : terms_(terms), charged_(std::int64_t{terms.default_slice} * terms.servers) {}
+  explicit Ledger(LedgerTerms& terms, CapId cap = 0)
+      : terms_(terms), charged_(std::int64_t{terms.default_slice} * terms.servers), cap_(cap) {}
 
   // ---- Proposals
 
@@ -103,9 +109,21 @@ class Ledger {
   // An earlier owner's pool is in debt. It may have had all that servers do not hold.
   void adopt_pool_debt(Instant until) { pool_debt_until_ = std::max(pool_debt_until_, until); }
 
+  // An earlier owner's overdraft has ended, and paused, by then.
+  void adopt_overdraft(Instant until) { overdrafts_from_ = until; }
+
+  // The servers that have not greeted can use no more than this beyond what they are charged.
+  void limit_withheld(Share most) { most_withheld_ = most; }
+
   // The roster has gained a server that holds nothing, or lost one that has long held nothing.
   void admit(ServerIndex server);
   void dismiss(Instant now, ServerIndex server);
+
+  // ---- The outline, while the terms ask for one. A proposal that it does not cover yet is refused.
+
+  void review_outline(Instant now);  // Call it by next_change().
+  [[nodiscard]] Outline take_outline() { return outline_->take(); }
+  void note_outline_recorded();
 
   // ---- Inspection
 
@@ -122,6 +140,10 @@ class Ledger {
   [[nodiscard]] Share overdraft() const { return overdraft_; }
   [[nodiscard]] const Meter& pool() const { return pool_; }
   [[nodiscard]] Share free(Instant now) const;
+  [[nodiscard]] Share withheld(Instant time) const {
+    return static_cast<Share>(std::min<std::int64_t>(terms_.withheld.at(time), most_withheld_));
+  }
+  [[nodiscard]] bool may_overdraw(Instant now) const;
 
   // Whether all that is charged, the default slices of unlisted servers included, is within the limit.
   [[nodiscard]] bool fits(Instant now) const;
@@ -158,6 +180,9 @@ class Ledger {
   void set_overdraft(Instant now, Share overdraft);
   void follow_pool(Instant now);
   void check_sum() const;
+  OutlineKeeper& outline();
+  bool call_for_record(bool result = true);
+  [[nodiscard]] bool outline_allows(Instant now, Duration debt);
 
   LedgerTerms& terms_;
   std::int64_t charged_;                      // To servers, listed or not, and to the pool.
@@ -165,12 +190,16 @@ class Ledger {
   absl::InlinedVector<Release, 1> releases_;  // Of the last window and the future, earliest first.
   mutable std::size_t last_place_ = 0;        // Only a guess for the next search.
   Share reserve_ = 0;
+  Share most_withheld_ = std::numeric_limits<Share>::max();
+  CapId cap_;
+  std::unique_ptr<OutlineKeeper> outline_;  // Most caps need none.
 
   Meter pool_;  // Of `pool_share_` and `overdraft_`.
   Share pool_share_ = 0;
   Share pool_cut_ = 0;  // Still charged, as tokens from before the cut are out.
   Share overdraft_ = 0;
   Instant overdraft_until_ = kLongAgo;
+  Instant overdrafts_from_ = kLongAgo;
   Instant pool_debt_until_ = kLongAgo;
   Instant pool_vouched_since_ = kLongAgo;
 };

@@ -19,6 +19,7 @@
 #include "node/heavy_calls.h"
 #include "node/housekeeper.h"
 #include "node/loss_guard.h"
+#include "node/outlines/exchange.h"
 #include "node/region_filter.h"
 #include "node/restart_bound.h"
 #include "node/slice_loads.h"
@@ -54,6 +55,7 @@ class AllocatorNode::Parts {
         attester(options.self, replica, config, lease, outbox),
         restart_bound(now, options.self, options.seed, replica, config, attester, outbox),
         slices(options.self, outbox),
+        outlines(options.self, options.seed, lease, slices, outbox),
         loss_guard(options.self, replica, config, outbox),
         housekeeper(now, options, config, lease, std::bind_front(&Parts::submit, this),
                     [this](Instant then, const wire::Command& command, Submitted done) {
@@ -111,6 +113,7 @@ class AllocatorNode::Parts {
     if (std::exchange(replicas, region.replicas) != region.replicas)
       replicas_settle = now + lease::kSettleTime;
     lease.set_region(now, region);
+    outlines.set_region(region);
     if (!slices.set_region(now, region)) lease.resign(now);
     housekeeper.follow_region(now);
     share_reach(now);
@@ -197,6 +200,7 @@ class AllocatorNode::Parts {
   Attester attester;
   RestartBound restart_bound;
   SliceService slices;
+  OutlineExchange outlines;
   SliceLoads slice_loads;
   SplitWatch split_watch{config};
   AllocatorFilter filter;
@@ -292,6 +296,7 @@ void AllocatorNode::receive(Instant now, NodeId from, const wire::Envelope& mess
     parts.share_restart_bound(now);
   }
   parts.share_owner_lease(now);
+  if (message.has_lease()) parts.outlines.receive(now, from, message.lease());
   if (message.has_slice()) parts.slices.receive(now, from, message.slice());
   if (message.has_feed()) parts.feed.receive(now, from, message.feed());
 }
@@ -321,6 +326,7 @@ void AllocatorNode::tick(Instant now) {
   if (now >= parts.feed.next_deadline()) parts.feed.tick(now);
   for (auto& spent : parts.feed.take_spent()) parts.disk.dispose(std::move(spent));
   if (now >= parts.slices.next_deadline()) parts.slices.tick(now);
+  parts.outlines.tick(now);
   for (ShardId shard = 0; shard < parts.slices.shards().count; ++shard) {
     if (const Duration debt = parts.slices.take_needed_token_debt(shard); debt > 0s)
       parts.lease.need_token_debt(now, debt, ShardSet().set(shard));
@@ -333,7 +339,7 @@ Instant AllocatorNode::next_deadline() const {
   return std::min({parts.replica.next_deadline(), parts.lease.next_deadline(), parts.feed.next_deadline(),
                    parts.slices.next_deadline(), parts.housekeeper.next_deadline(),
                    parts.gate.next_deadline(), parts.heavy_calls.next_deadline(),
-                   parts.restart_bound.next_deadline(),
+                   parts.restart_bound.next_deadline(), parts.outlines.next_deadline(),
                    parts.held_changes.empty() ? kNever : parts.replicas_settle,
                    parts.untimed_changes.empty() ? kNever : parts.housekeeper.time_due()});
 }

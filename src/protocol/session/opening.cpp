@@ -18,7 +18,8 @@ Share largest_grace_share(const Region& region) {
 
 Opening::Opening(Instant now, const Region& region, Duration token_debt, Withheld& withheld)
     : withheld_(withheld),
-      token_debt_(at_least(token_debt)),
+      longest_debt_(at_least(token_debt)),
+      token_debt_(longest_debt_),
       // From now on each renewal brings this owner's ballot, which ends a session with an earlier one.
       earlier_sessions_end_(now + at_least(kLeaseLength)),
       even_(even_share(region)),
@@ -35,6 +36,8 @@ Opening::Opening(Instant now, const Region& region, Duration token_debt, Withhel
 }
 
 void Opening::note_short_lease_end(ServerIndex server, Instant ended_by) {
+  if (Awaited* const awaited = find(server))
+    awaited->short_lease_ends = std::min(awaited->short_lease_ends, ended_by);
   const Instant paid_by = std::max(ended_by, std::min(ended_by, earlier_sessions_end_) + token_debt_);
   note_tokens_paid(server, paid_by);
 }
@@ -67,6 +70,40 @@ void Opening::note_greeting(ServerIndex server, Instant known_from) {
   free_sooner(for_debts_, awaited->lease_ends, known_from);
   free_sooner(for_grace_, awaited->grace_ends, known_from);
   awaited_[server].reset();
+}
+
+void Opening::inherit(std::shared_ptr<const OutlineBook> outlines) {
+  token_debt_ = std::min(longest_debt_, at_least(outlines->floor.token_debt));
+  outlines_ = std::move(outlines);
+  for (std::size_t server = 0; server < awaited_.size(); ++server) {
+    const Instant ended_by = awaited_[server].value_or(Awaited{}).short_lease_ends;
+    if (ended_by != kNever) note_short_lease_end(static_cast<ServerIndex>(server), ended_by);
+  }
+}
+
+void Opening::brief(Instant now, Shard shard, Accounts& accounts, LedgerTerms& terms) {
+  const std::shared_ptr<const OutlineBook> outlines = std::move(outlines_);
+  if (outlines == nullptr) return;
+  const Instant overdrafts_from = terms.overdrafts_from;
+  if (!outlines->floor.overdraws) terms.overdrafts_from = now;
+  std::vector<ServerIndex> silent;
+  for (std::size_t server = 0; server < awaited_.size(); ++server) {
+    if (awaited_[server]) silent.push_back(static_cast<ServerIndex>(server));
+  }
+  for (const auto& [cap, outline] : outlines->caps) {
+    if (!shard.has(cap) || (silent.empty() && !outline.overdraws)) continue;
+    accounts.visit(now, cap, [&](Account& account) {
+      if (outline.overdraws) account.ledger().adopt_overdraft(overdrafts_from);
+      if (silent.empty()) return;
+      const Duration longer = std::min(longest_debt_, at_least(outline.token_debt)) - token_debt_;
+      if (longer > 0s) account.ledger().adopt_pool_debt(*tokens_paid_by_.rbegin() + longer);
+      if (!outline.holders) return;
+      std::vector<ServerIndex> empty;
+      std::ranges::set_difference(silent, *outline.holders, std::back_inserter(empty));
+      const auto holders = static_cast<Share>(silent.size() - empty.size());
+      account.adopt_outline(now, empty, holders * (for_debts_ + for_grace_));
+    });
+  }
 }
 
 // A welcome gives a server the default slice of caps that have no ledger, so those must fit as well.

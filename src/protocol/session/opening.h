@@ -1,9 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "allocate/accounts.h"
 #include "base/region.h"
 #include "ledger/ledger.h"
 
@@ -14,7 +16,8 @@ namespace tidegate {
 //
 // Such a server may use anything until its short lease ends, and its last tokens leave a debt after that.
 // From then on it has at most an even share until its grace ends, and owes at most half of one until its
-// lease ends. One that says that it has no more than that already need not be waited for.
+// lease ends. One that says that it has no more than that already need not be waited for. The last owner's
+// outlines, if they can be had, narrow all this for each cap: see journal/outlines.md.
 class Opening {
  public:
   // No token of an earlier owner takes longer than `token_debt` to pay for. The Opening keeps `withheld` up
@@ -36,6 +39,12 @@ class Opening {
   void note_most_held(ServerIndex server, Share share, Instant tokens_paid_by);
   void note_greeting(ServerIndex server, Instant known_from);
 
+  // Before the opening. It then waits only for the debt of the outlines' floor.
+  void inherit(std::shared_ptr<const OutlineBook> outlines);
+
+  // Call it at the opening, before anything is handed out. It gives the accounts what the outlines add.
+  void brief(Instant now, Shard shard, Accounts& accounts, LedgerTerms& terms);
+
   // kNever until every server has greeted or is known to hold little.
   [[nodiscard]] Instant earliest() const;
 
@@ -44,6 +53,7 @@ class Opening {
 
  private:
   struct Awaited {
+    Instant short_lease_ends = kNever;
     Instant tokens_paid_by = kNever;
     Instant lease_ends = kNever;
     Instant grace_ends = kNever;
@@ -54,7 +64,9 @@ class Opening {
   void free_sooner(Share amount, Instant& end, Instant sooner);
 
   Withheld& withheld_;
-  Duration token_debt_;
+  Duration longest_debt_;
+  Duration token_debt_;  // Of a cap without an outline.
+  std::shared_ptr<const OutlineBook> outlines_;
   Instant earlier_sessions_end_;
   Share even_;
   Share for_debts_;  // Withheld for each awaited server until its lease ends...

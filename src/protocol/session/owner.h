@@ -55,6 +55,10 @@ class Owner final : private FleetView {
   // The longest debt that a pool has needed since the last call.
   [[nodiscard]] Duration take_needed_token_debt() { return std::exchange(terms.needed_token_debt, {}); }
 
+  // The outlines that the replicas are to record, and what they have to say.
+  [[nodiscard]] std::vector<OutlineEntry> take_outlines(Instant now);
+  void hear(Instant now, const OutlineNews& news);
+
   // Whose fault it is that servers have owed it a greeting or an answer for longer than a dead one holds its
   // shares.
   struct alignas(4) Blame {
@@ -150,6 +154,8 @@ class Owner final : private FleetView {
   Opening opening_;
   Duration longest_frame_gap_{};
   Instant replan_at_ = kNever;  // When to plan every cap again, as less is withheld now.
+  Instant outlined_since_ = kNever;
+  Outline floor_ = OutlineBook{}.floor;
   Blame blame_;
   Instant next_blame_at_ = kLongAgo;
   Accounts accounts_;

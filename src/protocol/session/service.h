@@ -89,6 +89,12 @@ class SliceService {
     return keepers_[shard].take_needed_token_debt();
   }
 
+  // For the OutlineExchange.
+  [[nodiscard]] std::vector<OutlineEntry> take_outlines(ShardId shard, Ballot ballot) {
+    return keepers_[shard].take_outlines(ballot);
+  }
+  void tell(Instant now, ShardId shard, OutlineNews news) { post(now, shard, std::move(news)); }
+
   // Appends the shares that a cap was short of since the last call, because a silent server held them.
   void collect_stranded(std::vector<Stranded>& stranded);
 

@@ -24,6 +24,9 @@ bool Promises::on_roll_call(Instant now, const wire::RollCall& call, const Ballo
   ShardSet shards = ShardSet(call.shards()) & ~(promised_.above(ballot) | own.above(ballot));
   if (!is_newest_roster(call.roster_version())) shards &= confirmed_.with(ballot);
   promised_.raise(ballot, shards);
+  for (const auto& [last, its_shards] : confirmed_) {
+    if (last < ballot) confirmed_before_.raise(last, its_shards & shards);
+  }
   confirmed_.raise(ballot, shards);
 
   reply.set_ballot(ballot);
@@ -68,6 +71,14 @@ void Promises::note_contact(Instant now, Ballot ballot, ShardSet shards, bool is
   notices_.message().mutable_takeover()->set_ballot(ballot);
   notices_.message().mutable_takeover()->set_shards(shards.to_ullong());
   for (const NodeId server : roster_.servers()) notices_.send(server);
+}
+
+std::optional<Ballot> Promises::confirmed_before(Ballot ballot, ShardId shard) const {
+  if (!confirmed_.with(ballot)[shard] || !promised_.with(ballot)[shard]) return std::nullopt;
+  for (const auto& [last, shards] : confirmed_before_) {
+    if (shards[shard]) return last;
+  }
+  return 0;
 }
 
 bool Promises::is_newest_roster(std::uint64_t roster_version) const {

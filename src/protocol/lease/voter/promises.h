@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "lease/ballots.h"
@@ -27,6 +28,10 @@ class Promises {
   // Confirms the call's ballot for the shards that have no higher one, here or in `own`, the ballots that
   // this replica stands with. It writes its answer into `reply`, and returns whether it has confirmed any.
   bool on_roll_call(Instant now, const wire::RollCall& call, const Ballots& own, wire::RollCallReply& reply);
+
+  // The ballot that it had confirmed before this one, or 0. None unless this one is confirmed and still
+  // holds.
+  [[nodiscard]] std::optional<Ballot> confirmed_before(Ballot ballot, ShardId shard) const;
 
   // A new owner must know of every server that an earlier one may have given slices to.
   [[nodiscard]] bool is_newest_roster(std::uint64_t roster_version) const;
@@ -57,6 +62,7 @@ class Promises {
 
   Ballots promised_;
   Ballots confirmed_;  // Those that it has confirmed, and not merely heard of.
+  Ballots confirmed_before_;
   std::array<DeclaredDebt, kMaxShards> token_debts_;
   std::vector<Contact> contacts_;
 

@@ -103,6 +103,7 @@ class LeaseService {
   [[nodiscard]] bool allows_newcomer(Instant now, const Region& region) {
     return reach_.allows_newcomer(now, self_, region);
   }
+  [[nodiscard]] const lease::Promises& promises() const { return grantor_.promises(); }
   [[nodiscard]] const lease::Reachability& reach() const { return reach_; }
   [[nodiscard]] const lease::Introductions& introductions() const { return introductions_; }
   [[nodiscard]] const lease::Outsiders& outsiders() const { return outsiders_; }

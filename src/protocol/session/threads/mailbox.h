@@ -12,6 +12,7 @@
 #include "base/published.h"
 #include "base/region.h"
 #include "lease/terms.h"
+#include "ledger/outline.h"
 #include "session/threads/host.h"
 
 namespace tidegate {
@@ -30,7 +31,7 @@ class ShardMailbox {
     SliceThreadId to = 0;
   };
   using Content = std::variant<Limits, Minimums, std::shared_ptr<const Region>,
-                               std::shared_ptr<const OwnerLease>, Reserves, Move>;
+                               std::shared_ptr<const OwnerLease>, Reserves, Move, OutlineNews>;
   struct Letter {
     Instant posted;
     Content content;

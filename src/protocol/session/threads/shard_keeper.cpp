@@ -80,6 +80,10 @@ void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Reserves& reserve
 
 void ShardKeeper::take(Instant /*posted*/, const ShardMailbox::Move& move) { destination_ = move.to; }
 
+void ShardKeeper::take(Instant /*posted*/, const OutlineNews& news) {
+  if (owner_) owner_->hear(now_, news);
+}
+
 void ShardKeeper::receive(NodeId from, const wire::SliceBundle& bundle, const wire::SliceMessage& message) {
   if (!may_act()) return;
   owner_->receive(now_, from, bundle, message);
@@ -111,6 +115,11 @@ void ShardKeeper::publish() {
   for (Duration known = needed_token_debt_; debt > known;) {
     if (needed_token_debt_.compare_exchange_weak(known, debt)) break;
   }
+  if (std::vector<OutlineEntry> entries = owner_->take_outlines(now_); !entries.empty()) {
+    const std::scoped_lock lock(lists_mutex_);
+    if (outlines_under_.exchange(last_ballot_) != last_ballot_) outlines_.clear();
+    std::ranges::move(entries, std::back_inserter(outlines_));
+  }
   const std::vector<Stranded> shares = owner_->accounts().take_stranded();
   const std::vector<KeptReserve> reserves = owner_->accounts().take_reserves();
   if (shares.empty() && reserves.empty()) return;
@@ -125,6 +134,13 @@ void ShardKeeper::publish() {
 
 Duration ShardKeeper::take_needed_token_debt() {
   return needed_token_debt_.load() == 0s ? 0s : needed_token_debt_.exchange(0s);
+}
+
+std::vector<OutlineEntry> ShardKeeper::take_outlines(Ballot ballot) {
+  if (outlines_under_.load() != ballot) return {};
+  const std::scoped_lock lock(lists_mutex_);
+  if (!outlines_under_.compare_exchange_strong(ballot, 0)) return {};
+  return std::exchange(outlines_, {});
 }
 
 void ShardKeeper::collect_reserves(std::vector<KeptReserve>& reserves) {

@@ -37,6 +37,7 @@ class ShardKeeper {
   [[nodiscard]] const ShardMailbox& mailbox() const { return mailbox_; }
   [[nodiscard]] const Figures& figures() const { return figures_; }
   [[nodiscard]] Duration take_needed_token_debt();
+  [[nodiscard]] std::vector<OutlineEntry> take_outlines(Ballot ballot);  // Those of a lower one are lost.
   void collect_stranded(std::vector<Stranded>& stranded);
   void collect_reserves(std::vector<KeptReserve>& reserves);
 
@@ -59,6 +60,7 @@ class ShardKeeper {
   void take(Instant posted, const std::shared_ptr<const OwnerLease>& owner_lease);
   void take(Instant posted, const ShardMailbox::Reserves& reserves);
   void take(Instant posted, const ShardMailbox::Move& move);
+  void take(Instant posted, const OutlineNews& news);
   [[nodiscard]] bool may_act() const { return owner_ && now_ < until_; }
   void publish();
   void use(Links& links);
@@ -82,7 +84,9 @@ class ShardKeeper {
 
   Figures figures_;
   std::atomic<Duration> needed_token_debt_{};
-  std::mutex lists_mutex_;  // For these two.
+  std::atomic<Ballot> outlines_under_ = 0;  // Zero while there are none.
+  std::mutex lists_mutex_;                  // For the rest.
+  std::vector<OutlineEntry> outlines_;
   std::map<std::pair<CapId, ServerIndex>, double> stranded_;
   std::map<KeptReserve::Key, KeptReserve> reserves_;
 };
