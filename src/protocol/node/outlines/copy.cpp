@@ -12,7 +12,11 @@ namespace {
   Outline outline{.token_debt = std::min<Duration>(micros(entry.token_debt_us()), kLongestTokenDebt),
                   .overdraws = entry.overdraws()};
   if (entry.lists_holders()) {
-    std::ranges::sort(outline.holders.emplace(entry.holders().begin(), entry.holders().end()));
+    outline.holders.emplace();
+    for (int i = 0; i + 1 < entry.holders_size(); i += 2) {
+      outline.holders->push_back(entry.holders(i));
+      outline.slices[entry.holders(i)] = static_cast<std::int32_t>(entry.holders(i + 1));
+    }
   }
   return {entry.cap(), std::move(outline)};
 }
@@ -26,7 +30,10 @@ void write(const OutlineEntry& entry, wire::Outlines::Entry& out) {
   out.set_overdraws(entry.outline.overdraws);
   if (const Outline::Holders& holders = entry.outline.holders) {
     out.set_lists_holders(true);
-    out.mutable_holders()->Assign(holders->begin(), holders->end());
+    for (const std::uint16_t server : *holders) {
+      out.add_holders(server);
+      out.add_holders(entry.outline.slices.at(server));
+    }
   }
 }
 
