@@ -17,11 +17,7 @@ constexpr Duration kReleaseSlot = 1ms;
 
 std::optional<Grant> Ledger::propose(Instant now, ServerIndex server, Share slice) {
   const Share before = granted(server);
-  // With a little to spare, or a demand that keeps rising would never catch up with its record.
-  if (slice > before && outline_ && !call_for_record(outline_->allows_holder(server, slice))) {
-    call_for_record(outline_->allows_holder(server, std::min(slice, kWholeCap) / 8 * 9));
-    return std::nullopt;
-  }
+  if (slice > before && outline_ && !call_for_record(outline_->allows_holder(server))) return std::nullopt;
   if (slice > before) slice = before + std::min(slice - before, free(now));
   if (slice < 0 || slice == before || charged(server) != before) return std::nullopt;
   Entry& entry = list(server);
@@ -111,7 +107,7 @@ void Ledger::adopt(Instant now, ServerIndex server, Share slice) {
   Entry& entry = list(server);
   // Until the books are known, nothing has been handed out that a release would have to be dated for.
   lower_charge(now, entry, std::min(entry.charged, slice), now < terms_.known_since ? kLongAgo : now);
-  if (slice > 0 && outline_) call_for_record(outline_->allows_holder(server, slice));
+  if (slice > 0 && outline_) call_for_record(outline_->allows_holder(server));
   charged_ += slice - entry.charged;
   entry.granted = entry.charged = slice;
 }
@@ -149,9 +145,6 @@ void Ledger::review_outline(Instant now) {
       if (entry.charged > 0) holders.push_back(entry.server);
     }
     outline_->watch_holders(now, std::move(holders), releases_.empty() ? now : releases_.back().free_from);
-    for (const Entry& entry : entries_) {
-      if (entry.charged > 0) std::ignore = outline_->allows_holder(entry.server, entry.charged);
-    }
   }
   call_for_record();
 }

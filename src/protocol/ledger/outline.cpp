@@ -47,17 +47,10 @@ bool OutlineKeeper::allows_overdraft(Instant now) {
   return allowed_.overdraws;
 }
 
-bool OutlineKeeper::allows_holder(std::uint16_t server, std::int32_t slice) {
-  const auto raise = [&](Outline& outline) {
-    const bool is_new = add(outline.holders, server);
-    if (!outline.holders) outline.slices.clear();
-    if (!outline.holders || outline.slices[server] >= slice) return is_new;
-    outline.slices[server] = slice;
-    return true;
-  };
-  raise(observed_);
-  is_changed_ |= raise(wanted_);
-  return !allowed_.holders || (has(allowed_.holders, server) && allowed_.slices[server] >= slice);
+bool OutlineKeeper::allows_holder(std::uint16_t server) {
+  add(observed_.holders, server);
+  is_changed_ |= add(wanted_.holders, server);
+  return has(allowed_.holders, server);
 }
 
 void OutlineKeeper::watch_pool(Instant now) {
@@ -76,10 +69,8 @@ void OutlineKeeper::review_pool(Instant now, bool overdraws) {
 bool OutlineKeeper::review_holders(Instant now) {
   if (!observed_.holders) {
     holder_watch_ends_ = kNever;
-  } else if (now >= holder_watch_ends_ && !is_called_ && allowed_.holders == wanted_.holders &&
-             allowed_.slices == wanted_.slices) {
-    is_changed_ |= wanted_.holders != observed_.holders || wanted_.slices != observed_.slices;
-    allowed_.slices = wanted_.slices = std::exchange(observed_.slices, {});
+  } else if (now >= holder_watch_ends_ && !is_called_ && allowed_.holders == wanted_.holders) {
+    is_changed_ |= wanted_.holders != observed_.holders;
     allowed_.holders = wanted_.holders = std::exchange(observed_.holders, {});
     holder_watch_ends_ = kNever;
   }
@@ -93,10 +84,7 @@ void OutlineKeeper::watch_holders(Instant now, std::vector<std::uint16_t> holder
   holder_watch_ends_ = std::max(paid_by, now + kLeaseLength);
 }
 
-void OutlineKeeper::forget_holders() {
-  is_changed_ |= std::exchange(wanted_.holders, {}).has_value();
-  wanted_.slices.clear();
-}
+void OutlineKeeper::forget_holders() { is_changed_ |= std::exchange(wanted_.holders, {}).has_value(); }
 
 bool OutlineKeeper::take_call() { return is_changed_ && !std::exchange(is_called_, true); }
 

@@ -28,7 +28,6 @@ struct Outline {
   Duration token_debt{};   // No token takes longer to pay for.
   bool overdraws = false;  // An overdraft may be running, or pausing.
   Holders holders;         // Sorted. No other server holds or owes anything. If there is no list, any may.
-  absl::btree_map<std::uint16_t, std::int32_t> slices;  // The most that each listed holder has.
 
   bool operator==(const Outline&) const = default;
 };
@@ -67,7 +66,7 @@ class OutlineKeeper {
   // `wish` is at least `debt`.
   [[nodiscard]] bool allows_debt(Instant now, Duration debt, Duration wish);
   [[nodiscard]] bool allows_overdraft(Instant now);
-  [[nodiscard]] bool allows_holder(std::uint16_t server, std::int32_t slice);
+  [[nodiscard]] bool allows_holder(std::uint16_t server);
 
   // `overdraws` says whether an overdraft is running or pausing now.
   void review_pool(Instant now, bool overdraws);

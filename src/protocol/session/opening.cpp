@@ -100,11 +100,8 @@ void Opening::brief(Instant now, Shard shard, Accounts& accounts, LedgerTerms& t
       if (!outline.holders) return;
       std::vector<ServerIndex> empty;
       std::ranges::set_difference(silent, *outline.holders, std::back_inserter(empty));
-      Share withheld = 0;
-      for (const auto& [server, slice] : outline.slices) {
-        if (awaits(server)) withheld += std::clamp(slice - terms.default_slice, 0, for_debts_ + for_grace_);
-      }
-      account.adopt_outline(now, empty, withheld);
+      const auto holders = static_cast<Share>(silent.size() - empty.size());
+      account.adopt_outline(now, empty, holders * (for_debts_ + for_grace_));
     });
   }
 }

@@ -12,11 +12,7 @@ namespace {
   Outline outline{.token_debt = std::min<Duration>(micros(entry.token_debt_us()), kLongestTokenDebt),
                   .overdraws = entry.overdraws()};
   if (entry.lists_holders()) {
-    outline.holders.emplace();
-    for (int i = 0; i + 1 < entry.holders_size(); i += 2) {
-      outline.holders->push_back(entry.holders(i));
-      outline.slices[entry.holders(i)] = static_cast<std::int32_t>(entry.holders(i + 1));
-    }
+    std::ranges::sort(outline.holders.emplace(entry.holders().begin(), entry.holders().end()));
   }
   return {entry.cap(), std::move(outline)};
 }
@@ -30,10 +26,7 @@ void write(const OutlineEntry& entry, wire::Outlines::Entry& out) {
   out.set_overdraws(entry.outline.overdraws);
   if (const Outline::Holders& holders = entry.outline.holders) {
     out.set_lists_holders(true);
-    for (const std::uint16_t server : *holders) {
-      out.add_holders(server);
-      out.add_holders(entry.outline.slices.at(server));
-    }
+    out.mutable_holders()->Assign(holders->begin(), holders->end());
   }
 }
 
