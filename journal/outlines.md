@@ -9,7 +9,6 @@ When a zone took an allocator and a third of the servers, the peak workload lost
 | --- | --- | --- |
 | Every pool has the longest debt of any | All pools stay closed that much longer | Few pools ever owe over 30 ms |
 | Every silent server holds and owes 1.5 even shares | Half of each cap until 400 ms, and a third until 800 | Most hold nothing of a busy cap, whose default slices were recalled |
-| Every loose cap has just overdrawn | None may do so for 2.4 s | Hardly any has |
 
 ## The rule
 
@@ -18,7 +17,6 @@ An owner keeps an *outline* of each cap (`ledger/outline.h`), and has it recorde
 | part | says | without an entry |
 | --- | --- | --- |
 | debt | No token takes longer to pay for | the shard's *floor*: 400 ms at first, then 30 |
-| overdraws | An overdraft may be running or pausing | the floor: yes at first, then no |
 | holders | No other server holds or owes anything | any may |
 
 Every replica follows a log of them (`node/outlines`). A new owner uses its own copy if a majority shows that the copy lacks nothing that was recorded. Otherwise it opens as before.
@@ -28,8 +26,8 @@ Owners do this from level 3, in a region that names zones, once a majority has a
 
 ## Why it is safe
 
-Let A be the last owner of a shard, and B the new one. The *versions* of A's book are the states after each entry of its log. An act is *live* while it still owns area or forbids an overdraft: a slice until it
-is given up and paid for, a token until it is paid for, an overdraft until its pause ends.
+Let A be the last owner of a shard, and B the new one. The *versions* of A's book are the states after each entry of its log. An act is *live* while it still owns area: a slice until it
+is given up and paid for, and a token until it is paid for.
 
 **1. Every version from the last recorded one on covers all of A's live acts.** `OutlineKeeper` allows an act only within `allowed_`. That widens only when a majority has the entry, and one entry of a cap is on its way
 at a time. It narrows at the moment that the narrower entry is written, to what was asked for during a *watch* that has just ended:
@@ -37,13 +35,12 @@ at a time. It narrows at the moment that the narrower entry is written, to what 
 | part | a watch lasts | so an act from before it is over, because |
 | --- | --- | --- |
 | debt | 800 ms | A token is used within 400 ms, and paid for within 400 more |
-| overdraws | 800 ms, and begins with "yes" while one runs or pauses | It was over, pause and all, when the watch began |
 | holders | 400 ms, and until the ledger's last release. It begins with all that are charged | The ledger's invariant: what is charged, or not yet released, covers all that anyone may use |
 
 A watch on holders begins only when the ledger lists every server, and nothing is withheld. A server's charge rises by a raise, which waits for the record, or by its greeting, which names nothing that was not charged or withheld before.
 
-**2. The floor covers what had no outline.** That is what A did before it began, and what earlier owners did. Their tokens are paid for 800 ms after A's start (step 5 of the early opening), and their overdrafts have paused
-after 2.38 s. The floor falls only then. What earlier owners gave to servers is in A's books, or withheld, so 1 covers it.
+**2. The floor covers what had no outline.** That is what A did before it began, and what earlier owners did. Their tokens are paid for 800 ms after A's start (step 5 of the early opening).
+The floor falls only then. What earlier owners gave to servers is in A's books, or withheld, so 1 covers it.
 
 **3. B's copy is such a version.** B uses it only if it is whole, and if a majority of replicas each say: "the last ballot that I confirmed before yours is A's, and my copy of its log ends no later than yours".
 
@@ -63,7 +60,7 @@ None of this rests on a clock, but for the lengths of the watches. A clock that 
 | opens after the floor's debt. A cap with a longer one hands out nothing for that much longer, and lists the servers that lack a default slice | D in that proof need only bound the debts of the cap in question |
 | charges a silent server nothing if it is no holder | Its slice is zero in every state of its ladder but the headless one, which no pool or large slice overlaps. It is listed, so a welcome gives it no default slice |
 | withholds for a cap at most 1.5 E, less the default slice, for each silent holder | That is the most that it withholds for any server |
-| lets a loose cap overdraw at once, unless its outline or the floor says that A may have | A cannot begin one now: it would need a record |
 
 A stays alive in a zone that is only cut off. It may go on lending and raising there, but only within the recorded outlines, and its tokens end with the short leases, as before.
+An overdraft is lent as tokens from the same meter, so the outline bounds its debts too.
 

@@ -26,8 +26,7 @@ class OutlinedOwner {
     const auto server = static_cast<ServerIndex>(dice_.below(kServers));
     if (dice_.one_in(3)) move(server, dice_.pick({0, 0, 0, kEven / 4, kEven}));
     if (dice_.one_in(50)) greet(server);
-    ledger_.propose_pool(now_, kWholeCap / 4, dice_.one_in(100) ? kEven : 0, Mode::kLoose);
-    if (ledger_.overdraft() > 0) overdraws_until_ = now_ + kOverdraftPause;
+    ledger_.propose_pool(now_, kWholeCap / 4, 0, Mode::kStrict);
     if (dice_.one_in(15)) lend();
     ledger_.review_outline(now_);
     record();
@@ -36,7 +35,6 @@ class OutlinedOwner {
 
   int empty_servers_seen = 0;
   int long_debts = 0;
-  int overdrafts_seen = 0;
 
  private:
   void move(ServerIndex server, Share slice) {
@@ -80,9 +78,6 @@ class OutlinedOwner {
     }
     std::erase_if(debts_, [&](const auto& debt) { return debt.second <= now_; });
     for (const auto& [debt, paid_by] : debts_) EXPECT_LE(debt, std::max(kUnrecordedDebt, outline.token_debt));
-    if (now_ >= overdraws_until_) return;
-    ++overdrafts_seen;
-    EXPECT_TRUE(outline.overdraws);
   }
 
   Dice dice_;
@@ -93,14 +88,12 @@ class OutlinedOwner {
                      .known_since = kStart - 10s,
                      .vouched_since = kStart - 10s,
                      .vouched_until = kNever,
-                     .overdrafts_from = kStart,
                      .keeps_outlines = true};
   Ledger ledger_{terms_};
   std::vector<Outline> inheritable_{1};
   bool is_on_its_way_ = false;
   std::array<Instant, kServers> holds_until_;
   std::vector<std::pair<Duration, Instant>> debts_;
-  Instant overdraws_until_ = kLongAgo;
 };
 
 TEST(Outline, EveryVersionFromTheLastRecordedOneCoversAllThatIsLeftOfTheLedgersActs) {
@@ -110,7 +103,6 @@ TEST(Outline, EveryVersionFromTheLastRecordedOneCoversAllThatIsLeftOfTheLedgersA
     for (int i = 0; i < 2000 && !HasFailure(); ++i) owner.step();
     EXPECT_GT(owner.empty_servers_seen, 100);
     EXPECT_GT(owner.long_debts, 0);
-    EXPECT_GT(owner.overdrafts_seen, 0);
   }
 }
 

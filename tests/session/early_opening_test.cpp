@@ -91,8 +91,8 @@ class OutlinedOpening : public EarlyOpening {
     prove_lapsed(0);
   }
 
-  [[nodiscard]] Ledger& ledger() { return const_cast<Account*>(service.account(kCap))->ledger(); }
-  [[nodiscard]] double handed_out() {
+  [[nodiscard]] const Ledger& ledger() const { return service.account(kCap)->ledger(); }
+  [[nodiscard]] double handed_out() const {
     return to_fraction(ledger().granted(1) + ledger().pool_share() + ledger().free(now));
   }
 };
@@ -126,24 +126,10 @@ TEST_F(OutlinedOpening, WithholdsAllForOneThatMayHoldSomething) {
   EXPECT_EQ(ledger().withheld(now) + ledger().charged(0), 3 * kWholeCap / 8);
 }
 
-TEST_F(OutlinedOpening, MayOverdrawAtOnceIfTheLastOwnerHasNot) {
-  lose_server_0({});
-  pass(50ms);
-  EXPECT_TRUE(ledger().may_overdraw(now));
-}
-
-TEST_F(OutlinedOpening, PausesIfTheLastOwnerMayHaveOverdrawnThatCap) {
-  lose_server_0({.overdraws = true});
-  pass(kOverdraftPause);
-  EXPECT_FALSE(ledger().may_overdraw(now));
-}
-
 TEST_F(OutlinedOpening, GainsNothingFromAnOwnerThatHadOnlyJustBegun) {
   lose_server_0({}, OutlineBook{}.floor);
   pass(299ms);
   EXPECT_FALSE(service.allocating());
-  pass(50ms);
-  EXPECT_FALSE(ledger().may_overdraw(now));
 }
 
 TEST_F(OutlinedOpening, TheFloorFallsOnlyWhenNothingIsLeftOfWhatHadNoOutline) {
@@ -157,8 +143,6 @@ TEST_F(OutlinedOpening, TheFloorFallsOnlyWhenNothingIsLeftOfWhatHadNoOutline) {
   };
   EXPECT_EQ(floor_after(kLeaseLength + kLongestTokenDebt), OutlineBook{}.floor);
   EXPECT_EQ(floor_after(10ms).token_debt, kUnrecordedDebt);
-  EXPECT_TRUE(floor_after(1500ms).overdraws);
-  EXPECT_FALSE(floor_after(100ms).overdraws);
 }
 
 TEST_F(EarlyOpening, ALateGreetingFreesWhatWasWithheld) {

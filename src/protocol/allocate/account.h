@@ -94,6 +94,7 @@ class Account {
   [[nodiscard]] Pool& pool() { return pool_; }
   [[nodiscard]] Shaper& shaper() { return pool_.shaper(); }
   [[nodiscard]] Ledger& ledger() { return ledger_; }
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] const ClaimTable& claims() const { return claims_; }
 
   // Packets are waiting for the pool although the cap has room.

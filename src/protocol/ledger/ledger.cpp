@@ -51,8 +51,7 @@ void Ledger::propose_pool(Instant now, Share share, Share overdraft, Mode mode) 
     pool_.cut(pool_share_ + overdraft_);
   }
   if (mode != Mode::kLoose) overdraft = 0;
-  if (overdraft > 0 && now >= overdraft_until_ && may_overdraw(now) &&
-      (!terms_.keeps_outlines || call_for_record(outline().allows_overdraft(now))))
+  if (overdraft > 0 && now >= std::max(terms_.overdrafts_from, overdraft_until_ + kOverdraftPause))
     overdraft_until_ = now + kOverdraftLength;
   follow_pool(now);
   if (now < overdraft_until_) set_overdraft(now, std::clamp(overdraft, 0, kWholeCap));
@@ -136,7 +135,7 @@ void Ledger::review_outline(Instant now) {
   const bool knows_holders =
       listed() == terms_.servers && now >= known_since() && terms_.withheld.at(now) == 0;
   if (!outline_ && !knows_holders) return;
-  outline().review_pool(now, now < overdraft_until_ + kOverdraftPause);
+  outline().review_debt(now);
   const bool starts_watch = outline_->review_holders(now);
   if (starts_watch && !knows_holders) outline_->forget_holders();
   if (starts_watch && knows_holders) {
@@ -167,7 +166,7 @@ bool Ledger::call_for_record(bool result) {
 
 bool Ledger::outline_allows(Instant now, Duration debt) {
   if (debt <= kUnrecordedDebt || !terms_.keeps_outlines) return true;
-  return call_for_record(outline().allows_debt(now, debt, debt * 3 / 2));
+  return call_for_record(outline().allows_debt(now, debt));
 }
 
 std::optional<Grant> Ledger::restate(Instant now, ServerIndex server) const {
@@ -188,11 +187,6 @@ Share Ledger::charged(ServerIndex server) const {
 
 Share Ledger::free(Instant now) const {
   return now < known_since() ? 0 : static_cast<Share>(std::max<std::int64_t>(0, balance(now)));
-}
-
-bool Ledger::may_overdraw(Instant now) const {
-  return now < overdraft_until_ ||
-         now >= std::max({terms_.overdrafts_from, overdrafts_from_, overdraft_until_ + kOverdraftPause});
 }
 
 bool Ledger::fits(Instant now) const { return now >= pool_debt_until_ && balance(now) >= 0; }
@@ -216,7 +210,7 @@ void Ledger::prefetch_entries() const { prefetch_array(entries_); }
 
 bool Ledger::at_rest(Instant now) const {
   return entries_.empty() && pool_.at_rest(now) && now > overdraft_until_ + kOverdraftPause &&
-         now > overdrafts_from_ && (!outline_ || outline_->at_rest()) && now > known_since() + kWindow &&
+         (!outline_ || outline_->at_rest()) && now > known_since() + kWindow &&
          (releases_.empty() || releases_.back().free_from + kWindow < now);
 }
 

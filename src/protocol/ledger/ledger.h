@@ -109,9 +109,6 @@ class Ledger {
   // An earlier owner's pool is in debt. It may have had all that servers do not hold.
   void adopt_pool_debt(Instant until) { pool_debt_until_ = std::max(pool_debt_until_, until); }
 
-  // An earlier owner's overdraft has ended, and paused, by then.
-  void adopt_overdraft(Instant until) { overdrafts_from_ = until; }
-
   // The servers that have not greeted can use no more than this beyond what they are charged.
   void limit_withheld(Share most) { most_withheld_ = most; }
 
@@ -143,7 +140,6 @@ class Ledger {
   [[nodiscard]] Share withheld(Instant time) const {
     return static_cast<Share>(std::min<std::int64_t>(terms_.withheld.at(time), most_withheld_));
   }
-  [[nodiscard]] bool may_overdraw(Instant now) const;
 
   // Whether all that is charged, the default slices of unlisted servers included, is within the limit.
   [[nodiscard]] bool fits(Instant now) const;
@@ -199,7 +195,6 @@ class Ledger {
   Share pool_cut_ = 0;  // Still charged, as tokens from before the cut are out.
   Share overdraft_ = 0;
   Instant overdraft_until_ = kLongAgo;
-  Instant overdrafts_from_ = kLongAgo;
   Instant pool_debt_until_ = kLongAgo;
   Instant pool_vouched_since_ = kLongAgo;
 };

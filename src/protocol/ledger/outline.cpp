@@ -30,8 +30,10 @@ void OutlineBook::apply(const OutlineEntry& entry) {
   }
 }
 
-bool OutlineKeeper::allows_debt(Instant now, Duration debt, Duration wish) {
-  watch_pool(now);
+// With half as much again, a long burst needs few records.
+bool OutlineKeeper::allows_debt(Instant now, Duration debt) {
+  const Duration wish = debt * 3 / 2;
+  debt_watch_ends_ = std::min(debt_watch_ends_, now + kTokenPaidWithin);
   if (debt > wanted_.token_debt) {
     wanted_.token_debt = wish;
     is_changed_ = true;
@@ -40,30 +42,17 @@ bool OutlineKeeper::allows_debt(Instant now, Duration debt, Duration wish) {
   return debt <= allowed_.token_debt;
 }
 
-bool OutlineKeeper::allows_overdraft(Instant now) {
-  watch_pool(now);
-  observed_.overdraws = true;
-  is_changed_ |= !std::exchange(wanted_.overdraws, true);
-  return allowed_.overdraws;
-}
-
 bool OutlineKeeper::allows_holder(std::uint16_t server) {
   add(observed_.holders, server);
   is_changed_ |= add(wanted_.holders, server);
   return has(allowed_.holders, server);
 }
 
-void OutlineKeeper::watch_pool(Instant now) {
-  pool_watch_ends_ = std::min(pool_watch_ends_, now + kTokenPaidWithin);
-}
-
-void OutlineKeeper::review_pool(Instant now, bool overdraws) {
-  if (now < pool_watch_ends_ || !is_settled()) return;
-  is_changed_ = wanted_.token_debt != observed_.token_debt || wanted_.overdraws != observed_.overdraws;
+void OutlineKeeper::review_debt(Instant now) {
+  if (now < debt_watch_ends_ || !is_settled()) return;
+  is_changed_ = wanted_.token_debt != observed_.token_debt;
   allowed_.token_debt = wanted_.token_debt = std::exchange(observed_.token_debt, {});
-  allowed_.overdraws = wanted_.overdraws = observed_.overdraws;
-  observed_.overdraws &= overdraws;
-  pool_watch_ends_ = wanted_.token_debt > 0s || wanted_.overdraws ? now + kTokenPaidWithin : kNever;
+  debt_watch_ends_ = wanted_.token_debt > 0s ? now + kTokenPaidWithin : kNever;
 }
 
 bool OutlineKeeper::review_holders(Instant now) {
@@ -99,7 +88,7 @@ void OutlineKeeper::note_recorded() {
 }
 
 Instant OutlineKeeper::next_review() const {
-  return is_settled() ? std::min(pool_watch_ends_, holder_watch_ends_) : kNever;
+  return is_settled() ? std::min(debt_watch_ends_, holder_watch_ends_) : kNever;
 }
 
 bool OutlineKeeper::at_rest() const { return is_settled() && wanted_ == Outline{}; }

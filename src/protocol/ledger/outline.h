@@ -25,15 +25,14 @@ struct Outline {
   static constexpr std::size_t kMostHolders = 256;  // So that it fits in a datagram.
   using Holders = std::optional<std::vector<std::uint16_t>>;
 
-  Duration token_debt{};   // No token takes longer to pay for.
-  bool overdraws = false;  // An overdraft may be running, or pausing.
-  Holders holders;         // Sorted. No other server holds or owes anything. If there is no list, any may.
+  Duration token_debt{};  // No token takes longer to pay for.
+  Holders holders;        // Sorted. No other server holds or owes anything. If there is no list, any may.
 
   bool operator==(const Outline&) const = default;
 };
 
 struct OutlineEntry {
-  // The floor of all a shard's caps. Only its debt and its overdraft count.
+  // The floor of all a shard's caps. Only its debt counts.
   static constexpr CapId kFloor = cap_id(kNoGroup, Direction::kIngress);
 
   CapId cap = kFloor;
@@ -42,7 +41,7 @@ struct OutlineEntry {
 
 // The outlines of one shard.
 struct OutlineBook {
-  Outline floor{.token_debt = kLongestTokenDebt, .overdraws = true};
+  Outline floor{.token_debt = kLongestTokenDebt};
   absl::btree_map<CapId, Outline> caps;
 
   void apply(const OutlineEntry& entry);
@@ -63,13 +62,10 @@ struct OutlineNews {
 class OutlineKeeper {
  public:
   // These ask for a wider outline, unless it is wide enough, and return whether a majority has that.
-  // `wish` is at least `debt`.
-  [[nodiscard]] bool allows_debt(Instant now, Duration debt, Duration wish);
-  [[nodiscard]] bool allows_overdraft(Instant now);
+  [[nodiscard]] bool allows_debt(Instant now, Duration debt);
   [[nodiscard]] bool allows_holder(std::uint16_t server);
 
-  // `overdraws` says whether an overdraft is running or pausing now.
-  void review_pool(Instant now, bool overdraws);
+  void review_debt(Instant now);
 
   // Ends a watch on the holders if it is due. Returns whether watch_holders() should start the next.
   [[nodiscard]] bool review_holders(Instant now);
@@ -88,13 +84,12 @@ class OutlineKeeper {
 
  private:
   [[nodiscard]] bool is_settled() const { return !is_called_ && !is_changed_; }
-  void watch_pool(Instant now);
 
   Outline wanted_;    // It covers `sent_`...
   Outline sent_;      // ...which covers `allowed_`.
   Outline allowed_;   // Every version from the last that a majority has covers it.
   Outline observed_;  // It covers all that was asked for during the present watches.
-  Instant pool_watch_ends_ = kNever;
+  Instant debt_watch_ends_ = kNever;
   Instant holder_watch_ends_ = kNever;
   bool is_changed_ = false;  // Since the last take().
   bool is_called_ = false;   // From take_call() to note_recorded().

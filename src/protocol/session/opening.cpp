@@ -81,20 +81,16 @@ void Opening::inherit(std::shared_ptr<const OutlineBook> outlines) {
   }
 }
 
-void Opening::brief(Instant now, Shard shard, Accounts& accounts, LedgerTerms& terms) {
+void Opening::brief(Instant now, Shard shard, Accounts& accounts) {
   const std::shared_ptr<const OutlineBook> outlines = std::move(outlines_);
-  if (outlines == nullptr) return;
-  const Instant overdrafts_from = terms.overdrafts_from;
-  if (!outlines->floor.overdraws) terms.overdrafts_from = now;
+  if (outlines == nullptr || tokens_paid_by_.empty()) return;
   std::vector<ServerIndex> silent;
   for (std::size_t server = 0; server < awaited_.size(); ++server) {
     if (awaited_[server]) silent.push_back(static_cast<ServerIndex>(server));
   }
   for (const auto& [cap, outline] : outlines->caps) {
-    if (!shard.has(cap) || (silent.empty() && !outline.overdraws)) continue;
+    if (!shard.has(cap)) continue;
     accounts.visit(now, cap, [&](Account& account) {
-      if (outline.overdraws) account.ledger().adopt_overdraft(overdrafts_from);
-      if (silent.empty()) return;
       const Duration longer = std::min(longest_debt_, at_least(outline.token_debt)) - token_debt_;
       if (longer > 0s) account.ledger().adopt_pool_debt(*tokens_paid_by_.rbegin() + longer);
       if (!outline.holders) return;

@@ -43,7 +43,7 @@ class Opening {
   void inherit(std::shared_ptr<const OutlineBook> outlines);
 
   // Call it at the opening, before anything is handed out. It gives the accounts what the outlines add.
-  void brief(Instant now, Shard shard, Accounts& accounts, LedgerTerms& terms);
+  void brief(Instant now, Shard shard, Accounts& accounts);
 
   // kNever until every server has greeted or is known to hold little.
   [[nodiscard]] Instant earliest() const;

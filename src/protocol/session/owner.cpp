@@ -58,7 +58,7 @@ void Owner::set_owner_lease(Instant now, const OwnerLease& owner_lease) {
 void Owner::hear(Instant now, const OutlineNews& news) {
   if (news.ballot != ballot_) return;
   if (news.inherited && !is_open()) opening_.inherit(news.inherited);
-  if (news.begins && !std::exchange(terms.keeps_outlines, true)) outlined_since_ = now;
+  if (news.begins && !std::exchange(terms.keeps_outlines, true)) floor_falls_at_ = now + kTokenPaidWithin;
   for (const CapId cap : news.recorded) {
     accounts_.visit(now, cap, [](Account& account) {
       account.ledger().note_outline_recorded();
@@ -70,13 +70,12 @@ void Owner::hear(Instant now, const OutlineNews& news) {
 // The floor covers what was done without an outline, under this ballot or an earlier one.
 std::vector<OutlineEntry> Owner::take_outlines(Instant now) {
   std::vector<OutlineEntry> entries;
-  if (!terms.keeps_outlines) return entries;
   for (const CapId cap : std::exchange(terms.outlines_due, {}))
     entries.push_back({cap, accounts_.open(cap).ledger().take_outline()});
-  const Duration age = now - outlined_since_;
-  const Outline floor{.token_debt = age < kTokenPaidWithin ? kLongestTokenDebt : kUnrecordedDebt,
-                      .overdraws = age < kOverdraftLength + kOverdraftPause};
-  if (std::exchange(floor_, floor) != floor) entries.push_back({.outline = floor});
+  if (now >= floor_falls_at_) {
+    floor_falls_at_ = kNever;
+    entries.push_back({.outline = {.token_debt = kUnrecordedDebt}});
+  }
   return entries;
 }
 
@@ -238,7 +237,7 @@ void Owner::replan_soon(Instant now) {
 }
 
 void Owner::open(Instant now) {
-  opening_.brief(now, shard_, accounts_, terms);
+  opening_.brief(now, shard_, accounts_);
   std::vector<ServerIndex> short_of_default;
   for (const ServerIndex server : roster) {
     if (opening_.awaits(server)) peers_[server].default_slice = terms.default_slice;  // It may have one.

@@ -153,9 +153,8 @@ class Owner final : private FleetView {
   std::uint32_t sessions_ = 0;
   Opening opening_;
   Duration longest_frame_gap_{};
-  Instant replan_at_ = kNever;  // When to plan every cap again, as less is withheld now.
-  Instant outlined_since_ = kNever;
-  Outline floor_ = OutlineBook{}.floor;
+  Instant replan_at_ = kNever;       // When to plan every cap again, as less is withheld now.
+  Instant floor_falls_at_ = kNever;  // Of the outlines.
   Blame blame_;
   Instant next_blame_at_ = kLongAgo;
   Accounts accounts_;

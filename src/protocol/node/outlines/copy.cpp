@@ -9,8 +9,7 @@ namespace tidegate {
 namespace {
 
 [[nodiscard]] OutlineEntry read(const wire::Outlines::Entry& entry) {
-  Outline outline{.token_debt = std::min<Duration>(micros(entry.token_debt_us()), kLongestTokenDebt),
-                  .overdraws = entry.overdraws()};
+  Outline outline{.token_debt = std::min<Duration>(micros(entry.token_debt_us()), kLongestTokenDebt)};
   if (entry.lists_holders()) {
     std::ranges::sort(outline.holders.emplace(entry.holders().begin(), entry.holders().end()));
   }
@@ -23,7 +22,6 @@ void write(const OutlineEntry& entry, wire::Outlines::Entry& out) {
   out.set_cap(entry.cap);
   out.set_token_debt_us(
       lease::to_wire(std::chrono::ceil<std::chrono::microseconds>(entry.outline.token_debt)));
-  out.set_overdraws(entry.outline.overdraws);
   if (const Outline::Holders& holders = entry.outline.holders) {
     out.set_lists_holders(true);
     out.mutable_holders()->Assign(holders->begin(), holders->end());
