@@ -45,10 +45,17 @@ std::string request(std::uint16_t type, std::uint16_t flags, const std::string& 
 absl::Status dump(std::uint16_t type, const std::string& body, absl::FunctionRef<void(std::string_view)> take,
                   int protocol, bool is_filtered) {
   constexpr Duration kPatience = 5s;
+  // Linux lists addresses without its lock, and marks a deletion only some time after it has made it. A
+  // reading that skipped an entry for that is shorter than the one before.
+  const bool may_lack_mark = protocol == NETLINK_ROUTE && type == RTM_GETADDR;
+  std::size_t last_size = SIZE_MAX;
   for (const Instant end = local_now() + kPatience;;) {
     std::vector<std::string> entries;
-    const absl::Status status = dump_once(
+    absl::Status status = dump_once(
         type, body, [&](std::string_view entry) { entries.emplace_back(entry); }, protocol, is_filtered);
+    const std::size_t size_before = std::exchange(last_size, status.ok() ? entries.size() : SIZE_MAX);
+    if (may_lack_mark && status.ok() && entries.size() != size_before)
+      status = absl::AbortedError("cannot read the kernel's list of addresses: it keeps changing");
     if (status.ok()) std::ranges::for_each(entries, take);
     if (!absl::IsAborted(status) || local_now() >= end) return status;
   }
