@@ -18,11 +18,11 @@ None of the others was built.
 
 - `span_sums` has a row for each page that someone has asked about. It changes in the transaction that books a statement, so it
   survives a restart, and a region without quotas has no row. The first read of a page adds up the month so far.
-- A book is up to five minutes behind. So one replica previews the servers' open statements, by the code that bills use, twice
-  a second. It names only the groups that could reach a mark within ten minutes at their caps: at 1 Gbps and 20 TB, those within
+- A book is up to five minutes behind. So a majority of the replicas preview the servers' open statements, by the code that bills use, twice
+  a second. Each names only the groups that could reach a mark within ten minutes at their caps: at 1 Gbps and 20 TB, those within
   0.75% of one. Past 2,000 such groups it asks for every busy one, once a second.
-- Every replica keeps the counts, so a new leader has nothing to load. A leader that is still copying its book leaves the
-  job to another.
+- Every replica keeps the counts, so a new leader has nothing to load. One that is still copying its book decides
+  nothing.
 
 ## What is saved
 

@@ -93,6 +93,17 @@ TEST_F(QuotaTest, GroupsOfAPoolBindTogetherEachToItsOwnCap) {
   EXPECT_EQ(use("other")["allowed_bytes"], std::uint64_t{1} << 40U);
 }
 
+TEST_F(QuotaTest, ItBindsThoughTheLeaderCannotHearTheServer) {
+  const std::string leader = call("GET", "/v1/status").json.at("leader");
+  fault("partition", "s0", leader);
+  const auto start = std::chrono::steady_clock::now();
+  EXPECT_TRUE(eventually([&] {
+    send_packets("100.64.0.1", 1, 1'000);
+    return egress_in_force() == 10'000'000;
+  }));
+  EXPECT_LT(std::chrono::steady_clock::now() - start, std::chrono::seconds(8));  // It takes about two.
+}
+
 TEST_F(QuotaTest, ABackupTakesTheCountToAnotherRegion) {
   call("PATCH", "/v1/groups/acme", R"({"quota": "1GB"})");
   send_until("acme", "100.64.0.1", 15);

@@ -21,6 +21,20 @@ TEST(Rate, ReadsBareNumbersAndDecimalUnits) {
   for (const auto& [text, bits] : cases) EXPECT_EQ(parse_rate(text).value_or(Rate{}), Rate{bits}) << text;
 }
 
+TEST(Volume, ReadsDecimalAndBinaryUnitsAndWhatItWrites) {
+  const std::vector<std::pair<std::string, std::uint64_t>> cases = {
+      {"20TB", 20'000'000'000'000}, {" 1.5 gb ", 1'500'000'000}, {"7", 7}, {"7B", 7}, {"1.5KiB", 1'536},
+      {"2PiB", 1ULL << 51U}};
+  for (const auto& [text, bytes] : cases) EXPECT_EQ(parse_bytes(text).value_or(0), bytes) << text;
+  for (const char* text : {"", "20Tb", "20T", "1.5B", "1e3", "1Mbps", "iB", "1iB", "16384PiB", "-1GB"})
+    EXPECT_FALSE(parse_bytes(text).ok()) << text;
+  std::mt19937_64 random(1);
+  for (int i = 0; i < 1'000; ++i) {
+    const std::uint64_t bytes = (random() >> (random() % 64)) / 1'000 * 1'000;
+    EXPECT_EQ(parse_bytes(bytes_to_string(bytes)).value_or(1), bytes);
+  }
+}
+
 TEST(Rate, NamesTheCauseOfAnError) {
   const std::vector<std::pair<std::string, std::string>> cases = {{"200MBps", "ambiguous"},
                                                                   {"200MB/s", "ambiguous"},

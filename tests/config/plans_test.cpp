@@ -164,10 +164,46 @@ TEST_F(Quotas, ACountIsOnlyForItsGroupItsMonthAndItsPool) {
   EXPECT_TRUE(run(of_the_first).unchanged());
   run(count(900));
   EXPECT_TRUE(run(count(2'000, 0, kMonthsEnd - 1)).unchanged());
-  run(count(2'000));
-  run(sell(1'000, "shared"));  // The others may have room.
+  run(sell(1'000, "shared"));
   EXPECT_TRUE(run(count(2'000)).unchanged());
   EXPECT_EQ(in_force(), both(100));
+}
+
+TEST_F(Quotas, OnlyANewCountBindsAGroupOfAPool) {
+  const auto count_pool = [&](std::uint64_t own, std::uint64_t others, std::uint64_t their_allowance) {
+    wire::GroupChange change = count(own);
+    wire::QuotaMonth& month = *change.mutable_passing()->mutable_counted();
+    month.set_pool("shared");
+    month.set_others_used(others);
+    month.set_others_allowance(their_allowance);
+    run(change);
+  };
+  run(sell(1'000, "shared"));
+  count_pool(100, 1'600, 1'000);
+  run(sell(500, "shared"));  // The same change may have raised another group's.
+  count_pool(100, 1'600, 1'500);
+  wire::GroupSpec row = acme()->spec();
+  row.set_quota(150);
+  import(Import({{"acme", row}}, ImportMode::kReplace, wire::Command()));
+  EXPECT_THAT(marks(), testing::ElementsAre(80));
+
+  count_pool(100, 1'600, 1'000);
+  run(sell(150));
+  run(sell(150, "shared"));  // The pool may have been given more meanwhile.
+  EXPECT_EQ(in_force(), both(100));
+  EXPECT_THAT(marks(), testing::ElementsAre(80, 100, 0));
+
+  run(sell(50));
+  run(sell(50, "shared"));
+  count_pool(100, 0, 0);
+  EXPECT_THAT(marks(), testing::ElementsAre(80, 100, 0, 80, 100));
+  run(top_up(1'000));
+  EXPECT_EQ(in_force(), both(100));
+
+  run(sell(0, "shared"));  // A top-up is no quota.
+  count_pool(5'000, 0, 0);
+  EXPECT_EQ(in_force(), both(100));
+  EXPECT_THAT(run(top_up(1)).message(), HasSubstr("none of its own"));
 }
 
 TEST_F(Quotas, CapOnlyWhatTheyCountAndMinimumsGiveWay) {
@@ -210,6 +246,21 @@ TEST_F(Quotas, TheMinimumCapMayNotRiseAboveTheCapThatFollowsThem) {
   run(put("acme", "10.0.0.0/24"));
   run(sell(1'000));
   EXPECT_THAT(run(raise).message(), HasSubstr("cap over quota of 10Mbps"));
+}
+
+TEST_F(Plans, ATokenStaysWithTheLivingGroupAlone) {
+  const std::vector<ImportRow> of_the_first = rows_of(machine->view().groups);
+  wire::GroupChange mint = named("acme");
+  mint.mutable_passing()->mutable_add_token()->set_digest("digest");
+  run(erase("acme"));
+  run(put("acme", "10.0.0.0/24"));
+  import(Import({{"acme", spec("10.0.0.0/25")}}, ImportMode::kReplace, wire::Command()), {mint});
+  EXPECT_EQ(acme()->tokens->all_size(), 1);
+  EXPECT_EQ(read_image(machine->capture()->serialize())->groups[acme()->id]->tokens, acme()->tokens);
+  Import restore(of_the_first, ImportMode::kReplace, wire::Command());
+  restore.as_restore();
+  import(std::move(restore));
+  EXPECT_FALSE(acme()->tokens);
 }
 
 TEST_F(Plans, ServersGetTheLimitsInForceAndThePlanStaysAsSold) {

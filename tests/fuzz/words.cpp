@@ -19,6 +19,8 @@ void tidegate::fuzz(std::string_view input) {
   if (const auto rate = parse_rate(input); rate.ok()) {
     check(*parse_cap(to_string(*rate)) == *rate, "a rate survives being written");
   }
+  if (const auto bytes = parse_bytes(input); bytes.ok())
+    check(*parse_bytes(bytes_to_string(*bytes)) == *bytes, "a volume survives being written");
   if (const auto prefix = parse_prefix(input); prefix.ok()) {
     check(*parse_prefix(to_string(*prefix)) == *prefix, "a prefix survives being written");
     check(prefix->contains(prefix->last()), "a prefix holds its last address");

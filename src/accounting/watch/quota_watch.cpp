@@ -15,13 +15,22 @@ constexpr std::size_t kMostGroupsNamed =
     2'000;  // Past that, the servers are asked for all their busy groups.
 constexpr std::size_t kGroupsPerCommand = 1'000;
 
-// The leader does, unless its book is out of order or still being copied. Two that both did would do no harm.
-bool decides(const Look& seen, const telemetry::Hub& hub) {
-  const telemetry::Holdings holdings = hub.holdings();
-  const auto is_fit = [](const auto& entry) { return entry.second.whole && !entry.second.silent; };
-  auto chosen = seen.fleet.leader ? holdings.find(*seen.fleet.leader) : holdings.end();
-  if (chosen == holdings.end() || !is_fit(*chosen)) chosen = std::ranges::find_if(holdings, is_fit);
-  return seen.serving && (chosen == holdings.end() ? seen.leads : chosen->first == seen.fleet.self);
+// So long does a replica leave a decision to the first.
+constexpr Duration kFirstsTurn = 700ms;
+
+// How long this replica waits before it decides, if it does. A server may reach only a majority, so a
+// majority decides: the leader first, and then the others in order, but for those whose books are out of
+// order or still being copied.
+std::optional<Duration> patience_of(const Look& seen, const telemetry::Hub& hub) {
+  if (!seen.serving) return std::nullopt;
+  std::vector<NodeId> fit;
+  for (const auto& [replica, book] : hub.holdings()) {
+    if (book.whole && !book.silent)
+      fit.insert(replica == seen.fleet.leader ? fit.begin() : fit.end(), replica);
+  }
+  if (fit.empty() ? seen.leads : fit.front() == seen.fleet.self) return 0ms;
+  fit.resize(std::min(fit.size(), seen.fleet.replicas.size() / 2 + 1));
+  return std::ranges::count(fit, seen.fleet.self) > 0 ? std::optional(kFirstsTurn) : std::nullopt;
 }
 
 // Empty for all.
@@ -47,9 +56,11 @@ void QuotaWatch::watch(const Look& seen, telemetry::Hub& hub) {
       counts_.mark_changed(serial);  // It may have failed.
   }
   for (const std::vector<Serial>& sharers : counts_.take_changed()) judge(sharers);
-  decides_ = !counts_.members().empty() && decides(seen, hub);
-  if (!decides_) return;
-  if (!due_.empty() && !*is_submitting_) submit_due(seen.at, hub);
+  due_since_ = due_.empty() ? kNever : std::min(due_since_, seen.at);
+  const std::optional<Duration> patience = counts_.members().empty() ? std::nullopt : patience_of(seen, hub);
+  is_behind_ = patience && due_since_ <= seen.at - *patience;
+  if (!patience) return;
+  if (is_behind_ && !*is_submitting_) submit_due(seen.at, hub);
   if (!near_.empty() && !is_polling_) poll(seen.at, hub);
 }
 

@@ -19,16 +19,16 @@ struct QuotaReport {
   QuotaUse use;  // With its pool.
 };
 
-// Every replica counts the quotas from its own book, so that any can take over at once. One of them also asks
-// the servers for the last seconds of the quotas that are nearly used up, and submits the counts that decide
-// something. It touches no socket and reads no clock, and sends nothing while no group has a quota.
+// Every replica counts the quotas from its own book, so that any can take over at once. A majority of them
+// also ask the servers for the last seconds of the quotas that are nearly used up, and submit the counts that
+// decide something. It touches no socket and reads no clock, and sends nothing while no group has a quota.
 class QuotaWatch {
  public:
   explicit QuotaWatch(Observer::Submit submit) : submit_(std::move(submit)) {}
 
   void note_new_hub() { *this = QuotaWatch(std::move(submit_)); }
   void watch(const Look& seen, telemetry::Hub& hub);  // With each look, and its view.
-  [[nodiscard]] bool is_behind() const { return decides_ && !due_.empty(); }
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
 
   // These two count up to the last whole second.
   void report(Instant now, telemetry::Serial serial, telemetry::Hub& hub,
@@ -44,11 +44,12 @@ class QuotaWatch {
   QuotaCounts counts_;
   QuotaCounts::Serials near_;  // They could reach a mark before the book shows it.
   absl::btree_map<telemetry::Serial, wire::QuotaMonth> due_;
+  Instant due_since_ = kNever;
   std::vector<telemetry::Serial> submitted_;
   std::shared_ptr<bool> is_submitting_ = std::make_shared<bool>(false);
   telemetry::Second polled_for_ = 0;
   bool is_polling_ = false;
-  bool decides_ = false;
+  bool is_behind_ = false;
 };
 
 }  // namespace tidegate::monitor

@@ -97,8 +97,8 @@ void describe(const wire::QuotaEvent& quota, Json& json) {
                  : percent < kQuotaMarks.back() ? "quota_warning"
                                                 : "quota_reached";
   if (percent != 0) json["percent"] = percent;
-  json["used_bytes"] = quota.used();
-  json["allowed_bytes"] = quota.allowance();
+  if (quota.allowance() != 0)
+    json.update({{"used_bytes", quota.used()}, {"allowed_bytes", quota.allowance()}});
   if (!quota.pool().empty()) json["quota_pool"] = quota.pool();
 }
 

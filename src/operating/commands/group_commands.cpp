@@ -77,7 +77,8 @@ struct Settings {
     if (ingress_cap) edit.ingress_cap = valid("--ingress-cap", parse_cap(*ingress_cap));
     if (egress_cap) edit.egress_cap = valid("--egress-cap", parse_cap(*egress_cap));
     if (quota) edit.quota = is_none(*quota) ? 0 : valid("--quota", parse_quota(*quota));
-    if (over_quota) edit.over_quota = valid("--over-quota", parse_cap(*over_quota));
+    if (over_quota)
+      edit.over_quota = is_none(*over_quota) ? Rate{} : valid("--over-quota", parse_cap(*over_quota));
     if (quota_direction)
       edit.quota_direction = valid("--quota-direction", parse_quota_direction(*quota_direction));
     if (quota_pool)

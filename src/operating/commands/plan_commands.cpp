@@ -45,8 +45,8 @@ void print_quota(const Json& quota) {
                                             : "only " + text(quota["quota_direction"]) + " counts");
   if (quota.at("top_up") != 0) say("It has been topped up by {}.\n", volume("top_up"));
   say("{} {}, until {} UTC.\n",
-      quota.at("quota_reached") == true ? "The quota is used up, so the cap is at most"
-                                        : "After the quota, the cap will be at most",
+      quota.at("quota_reached") == true ? "The quota is used up, so the cap is"
+                                        : "After the quota, the cap will be",
       printable(cap_in_words(quota.at("over_quota"))), plain_time(quota.at("until")));
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/excerpt.h"
 #include "base/units.h"
+#include "config/quota.h"
 #include "config/state/ceilings.h"
 #include "config/state/members.h"
 #include "config/state/minimums.h"
@@ -35,7 +36,10 @@ std::int64_t Group::next_end() const {
 void Group::succeed(const Group* live, bool is_from_backup) {
   const bool lives_on = live != nullptr && live->limits.serial == limits.serial;
   if (!is_from_backup) passing = live != nullptr ? live->passing : PassingStates{};
-  if (lives_on && live->passing.month) passing.month = live->passing.month;
+  if (lives_on && live->passing.month) {
+    passing.month = live->passing.month;
+    hold_pool(live->plan, *live->passing.month, plan, passing);
+  }
   tokens = lives_on ? live->tokens : GroupTokens();
   derive_limits();
 }

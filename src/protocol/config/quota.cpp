@@ -51,16 +51,30 @@ bool counts(const GroupPlan& plan, Direction direction) {
 QuotaUse own_use(const GroupPlan& plan, std::array<std::uint64_t, 2> bytes, std::uint64_t extra) {
   return {sum_of(counts(plan, Direction::kIngress) ? bytes[0] : 0,
                  counts(plan, Direction::kEgress) ? bytes[1] : 0),
-          sum_of(plan.quota, extra)};
+          plan.quota == 0 ? 0 : sum_of(plan.quota, extra)};
 }
 
 QuotaUse quota_use(const GroupPlan& plan, const wire::QuotaMonth& month) {
   if (!plan.has_quota()) return {};
   QuotaUse use = own_use(plan, {month.used().ingress(), month.used().egress()}, month.extra());
   if (plan.quota_pool.empty()) return use;
-  if (plan.quota_pool != month.pool()) return {.allowance = use.allowance};
+  if (plan.quota_pool != month.pool()) return {month.others_used(), month.others_allowance()};
   use.add({month.others_used(), month.others_allowance()});
   return use;
+}
+
+void hold_pool(const GroupPlan& was, const wire::QuotaMonth& had, const GroupPlan& is, PassingStates& has) {
+  if (is.quota_pool.empty() || !has.month || has.month->until_unix_ms() != had.until_unix_ms()) return;
+  const bool counts_alike = was.quota_pool == is.quota_pool && was.quota_direction == is.quota_direction;
+  if (counts_alike &&
+      own_use(is, {}, has.month->extra()).allowance >= own_use(was, {}, had.extra()).allowance)
+    return;
+  const QuotaUse use = quota_use(was, had);
+  wire::QuotaMonth month = *has.month;
+  month.clear_pool();
+  month.set_others_used(use.used);
+  month.set_others_allowance(use.allowance);
+  has.month = Boxed(std::move(month));
 }
 
 std::optional<wire::QuotaMonth> after_count(const GroupPlan& plan, const wire::QuotaMonth& saved,
@@ -73,18 +87,16 @@ std::optional<wire::QuotaMonth> after_count(const GroupPlan& plan, const wire::Q
   month.set_pool(counted.pool());
   month.set_others_used(counted.others_used());
   month.set_others_allowance(counted.others_allowance());
-  // Sums that make the pool look fuller than it is could let a change of this plan bind it early.
-  const bool overstates =
-      !saved.pool().empty() && saved.pool() == month.pool() &&
-      (saved.others_used() > month.others_used() || saved.others_allowance() < month.others_allowance());
-  if (!overstates && quota_use(plan, saved).mark() == quota_use(plan, month).mark()) return std::nullopt;
+  const std::uint32_t mark = quota_use(plan, saved).mark();
+  const bool is_held = mark != 0 && !plan.quota_pool.empty() && saved.pool() != plan.quota_pool;
+  if (mark == quota_use(plan, month).mark() && !is_held) return std::nullopt;
   return month;
 }
 
 std::optional<Refusal> top_up(const GroupPlan& plan, const wire::QuotaMonth& order, PassingStates& passing) {
   if (order.extra() == 0 && passing.month->extra() == 0) return std::nullopt;
-  if (order.extra() != 0 && !plan.has_quota())
-    return Refusal{absl::StatusCode::kAborted, "quota", "the group has none to top up"};
+  if (order.extra() != 0 && plan.quota == 0)
+    return Refusal{absl::StatusCode::kAborted, "quota", "the group has none of its own to top up"};
   wire::QuotaMonth month =
       month_ending(std::max(order.until_unix_ms(), passing.month->until_unix_ms()), *passing.month);
   month.set_extra(order.extra() == 0 ? 0 : sum_of(month.extra(), order.extra()));

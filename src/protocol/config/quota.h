@@ -34,8 +34,12 @@ struct QuotaUse {
 [[nodiscard]] QuotaUse own_use(const GroupPlan& plan, std::array<std::uint64_t, 2> bytes,
                                std::uint64_t extra);
 
-// With the rest of its pool. Nothing is used while that is unknown.
+// With the rest of its pool. While the month names no pool, its sums of the others stand for the whole.
 [[nodiscard]] QuotaUse quota_use(const GroupPlan& plan, const wire::QuotaMonth& month);
+
+// After a change of a pooled group's terms. The others' sums may be out of date, so until the next count its
+// use stays as it was, unless more has been bought.
+void hold_pool(const GroupPlan& was, const wire::QuotaMonth& had, const GroupPlan& is, PassingStates& has);
 
 // What is to be saved after a new count. Nothing if that would decide nothing.
 [[nodiscard]] std::optional<wire::QuotaMonth> after_count(const GroupPlan& plan,

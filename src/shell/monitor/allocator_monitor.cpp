@@ -127,8 +127,8 @@ class AllocatorMonitor final : public Monitor {
     return safe.ok() || !has_long_copying_ ? safe : absl::AbortedError(safe.message());
   }
 
-  void count_quotas(std::function<void(std::string)> done) override {
-    thread_.post([this, done = std::move(done)](Instant now) {
+  void count_quotas(const std::function<void(std::string)>& done) override {
+    thread_.post([this, done](Instant now) {
       if (!horizon(now).ok()) return done("");
       feed_.quotas().count_all(now, *keeper_.core(), [done](wire::BackupCounts counts) {
         wire::ConfigImage part;

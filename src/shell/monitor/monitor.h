@@ -103,9 +103,7 @@ class Monitor {
   }
 
   // On an allocator: see CountQuotas in admin/service.h.
-  virtual void count_quotas(std::function<void(std::string)> done) {
-    done("");
-  }  // NOLINT(performance-unnecessary-value-param)
+  virtual void count_quotas(const std::function<void(std::string)>& done) { done(""); }
 
   // On a server, from any thread: false while its usage cannot be written, or the disk is stuck.
   [[nodiscard]] virtual bool can_store(Instant /*now*/) const { return true; }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "config/quota.h"
 #include "config/state/ceilings.h"
 #include "config/state/member_edits.h"
 #include "config/state/minimums.h"
@@ -50,6 +51,8 @@ std::vector<Revision> Draft::revisions(const std::function<void(Group&)>& finish
   for (auto& [name, sketch] : sketches_) {
     const GroupPtr& before = catalog_.find(name);
     if (sketch.group) {
+      if (before) hold_pool(before->plan, *before->passing.month, sketch.group->plan, sketch.group->passing);
+      sketch.group->derive_limits();
       finish(*sketch.group);
       revisions.emplace_back(before, std::make_shared<const Group>(*std::move(sketch.group)));
     } else if (before) {
