@@ -59,15 +59,14 @@ absl::Status FaultRun::dispatch() {
       break;
     case FaultAction::kDegrade:
       for (const NodeId node : targets())
-        memory_.harness.faults_of(applied_.fault.network)
-            .degrade(node, worse.delay, worse.jitter, worse.loss);
+        memory_.faults_of(applied_.fault.network).degrade(node, worse.delay, worse.jitter, worse.loss);
       break;
     case FaultAction::kSlowDisk:
       for (const NodeId node : targets()) memory_.harness.node(node).disk_delay = worse.delay.count();
       break;
     case FaultAction::kHeal:
-      memory_.harness.faults.heal();
-      for (LinkFaults& faults : memory_.harness.network_faults) faults.heal();
+      for (std::size_t network = 0; network <= (memory_.networks > 1 ? 2 : 0); ++network)
+        memory_.faults_of(network).heal();
       for (Harness::Node& node : memory_.harness.nodes) node.disk_delay = 0;
       break;
   }
@@ -111,7 +110,7 @@ void FaultRun::resume() {
 }
 
 void FaultRun::cut(bool both_ways) {
-  LinkFaults& faults = memory_.harness.faults_of(applied_.fault.network);
+  LinkFaults& faults = memory_.faults_of(applied_.fault.network);
   for (const NodeId near : targets()) {
     for (const NodeId far : applied_.fault.others) {
       faults.cut(near, far);

@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "base/check.h"
+#include "cluster/memory.h"
 #include "net/fd.h"
 
 namespace tidegate {
@@ -13,8 +14,10 @@ namespace {
 
 class HarnessSupervisor final : public Supervisor {
  public:
-  HarnessSupervisor(Harness& harness, NodeId self)
-      : faults_(harness), gauges_(harness.gauges_of(self)), earlier_(gauges_.load().counters) {}
+  HarnessSupervisor(ClusterMemory& memory, NodeId self)
+      : faults_(memory.harness, memory.network_faults),
+        gauges_(memory.harness.gauges_of(self)),
+        earlier_(gauges_.load().counters) {}
 
   [[nodiscard]] const Faults& faults() const override { return faults_; }
   void publish(const Gauges& gauges) override { gauges_.store(gauges, earlier_); }
@@ -56,9 +59,10 @@ std::unique_ptr<Supervisor> inherited_supervisor(NodeId self) {
   int descriptor = -1;
   if (number == nullptr || !absl::SimpleAtoi(number, &descriptor)) return nullptr;
   const Fd memory(descriptor);
-  void* const mapped = mmap(nullptr, sizeof(Harness), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+  void* const mapped =
+      mmap(nullptr, sizeof(ClusterMemory), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   check(mapped != MAP_FAILED, "the keeper passes on the cluster's memory");
-  return std::make_unique<HarnessSupervisor>(*static_cast<Harness*>(mapped), self);
+  return std::make_unique<HarnessSupervisor>(*static_cast<ClusterMemory*>(mapped), self);
 }
 
 }  // namespace tidegate

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "cluster/link_faults.h"
 #include "daemon/supervisor.h"
@@ -67,21 +68,17 @@ struct Harness {
   [[nodiscard]] Node& node(NodeId id) { return nodes.at(LinkFaults::position_of(id).value()); }
   [[nodiscard]] SharedGauges& gauges_of(NodeId id) { return node(id).gauges; }
 
-  // With 0, those of both networks.
-  [[nodiscard]] LinkFaults& faults_of(std::size_t network) {
-    return network == 0 ? faults : network_faults.at(network - 1);
-  }
-
   LinkFaults faults;
   std::array<Node, LinkFaults::kNodes> nodes;
-  std::array<LinkFaults, 2> network_faults;  // Only nodes with two networks look here.
 };
 static_assert(sizeof(LinkFaults) == 174'080 && sizeof(Harness::Node) == 192, "releases share this layout");
 
 // Shared memory can hold no virtual functions, so a node sees its faults through this.
 class InjectedFaults final : public Faults {
  public:
-  explicit InjectedFaults(Harness& harness) : harness_(harness) {}
+  // Only a node with two networks needs the second.
+  explicit InjectedFaults(Harness& harness, std::span<const LinkFaults> by_network = {})
+      : harness_(harness), by_network_(by_network) {}
 
   [[nodiscard]] bool is_cut(NodeId from, NodeId to) const override {
     return harness_.faults.is_cut(from, to);
@@ -91,11 +88,11 @@ class InjectedFaults final : public Faults {
     return harness_.faults.cross(from, to, random);
   }
   [[nodiscard]] bool is_cut_on(std::size_t network, NodeId from, NodeId to) const override {
-    return harness_.network_faults.at(network).is_cut(from, to);
+    return by_network_[network].is_cut(from, to);
   }
   [[nodiscard]] std::optional<Duration> cross_on(std::size_t network, NodeId from, NodeId to,
                                                  std::mt19937_64& random) const override {
-    return harness_.network_faults.at(network).cross(from, to, random);
+    return by_network_[network].cross(from, to, random);
   }
   [[nodiscard]] Duration disk_delay(NodeId node) const override {
     return Duration{harness_.node(node).disk_delay};
@@ -103,6 +100,7 @@ class InjectedFaults final : public Faults {
 
  private:
   Harness& harness_;
+  std::span<const LinkFaults> by_network_;
 };
 
 // Null in a node that was started by hand.

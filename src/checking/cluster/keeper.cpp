@@ -63,10 +63,9 @@ class Keeper {
 absl::Status Keeper::lay_out(const ClusterOptions& options) try {
   layout_ = {options.dir};
   TIDEGATE_TRY(make_private_directory(layout_.dir));
-  TIDEGATE_ASSIGN(claim_, claim_directory(layout_));
+  TIDEGATE_ASSIGN(claim_, claim_directory(layout_, options.networks));
   claim_.memory->servers = options.servers;
   claim_.memory->allocators = options.allocators;
-  claim_.memory->networks = options.networks;
   setenv(Harness::kDescriptorVariable, std::to_string(claim_.descriptor.get()).c_str(), 1);
   TIDEGATE_TRY(lay_out_cluster(options, ports_));
   TIDEGATE_ASSIGN(region_, load_region_file(layout_.region_file()));

@@ -20,10 +20,15 @@ flock byte_lock(std::size_t position) {
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = static_cast<off_t>(position), .l_len = 1};
 }
 
+constexpr off_t size_with(std::size_t networks) {
+  return sizeof(ClusterMemory) - (networks > 1 ? 0 : sizeof(ClusterMemory::network_faults));
+}
+static_assert(size_with(1) == 417'856, "releases share this layout");
+
 absl::StatusOr<std::shared_ptr<ClusterMemory>> map_memory(const Fd& descriptor) {
   struct stat file{};
   if (fstat(descriptor.get(), &file) != 0) return errno_status("cannot open the cluster's memory");
-  if (file.st_size != sizeof(ClusterMemory)) {
+  if (file.st_size != size_with(1) && file.st_size != size_with(2)) {
     return absl::FailedPreconditionError("another version of tidegate started this cluster");
   }
   void* const mapped =
@@ -47,17 +52,17 @@ std::vector<NodeId> ClusterMemory::nodes() const {
   return ids;
 }
 
-absl::StatusOr<KeeperClaim> claim_directory(const ClusterLayout& layout) {
+absl::StatusOr<KeeperClaim> claim_directory(const ClusterLayout& layout, std::uint16_t networks) {
   KeeperClaim claim{.lock = Fd(open(layout.lock_file().c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600))};
   if (!claim.lock) return errno_status("cannot create " + layout.lock_file().string());
   if (flock lock = byte_lock(0); fcntl(claim.lock.get(), F_SETLK, &lock) != 0) {
     return absl::AlreadyExistsError("a cluster is already up in " + layout.dir.string());
   }
   claim.descriptor = Fd(memfd_create("tidegate-cluster", MFD_CLOEXEC));
-  if (ftruncate(claim.descriptor.get(), sizeof(ClusterMemory)) != 0)
-    return errno_status("cannot share memory");
+  if (ftruncate(claim.descriptor.get(), size_with(networks)) != 0) return errno_status("cannot share memory");
   TIDEGATE_ASSIGN(claim.memory, map_memory(claim.descriptor));
   claim.memory->keeper = getpid();
+  claim.memory->networks = networks;
 
   const std::string path = fmt::format("/proc/{}/fd/{}", getpid(), claim.descriptor.get());
   if (ftruncate(claim.lock.get(), 0) != 0 || write(claim.lock.get(), path.data(), path.size()) < 0) {

@@ -41,12 +41,20 @@ struct NodeProcess {
 // What a cluster's keeper shares with every command. It is not a file, as writing to a mapped file can wait
 // for the disk.
 struct ClusterMemory {
-  Harness harness;  // First, because the nodes map only this.
+  Harness harness;  // First, because the nodes of 0.5.0 map only this.
   std::array<NodeProcess, LinkFaults::kNodes> processes;
   pid_t keeper;
   std::uint16_t servers;
   std::uint16_t allocators;
   std::uint16_t networks;
+
+  // The memory ends before these unless there are two, so that 0.5.0 and this release can share a cluster.
+  alignas(64) std::array<LinkFaults, 2> network_faults;
+
+  // With 0, those of both networks.
+  [[nodiscard]] LinkFaults& faults_of(std::size_t network) {
+    return network == 0 ? harness.faults : network_faults.at(network - 1);
+  }
 
   [[nodiscard]] NodeProcess& process(NodeId node) {
     return processes.at(LinkFaults::position_of(node).value());
@@ -64,7 +72,8 @@ struct KeeperClaim {
 };
 
 // Fails if a cluster is up in that directory.
-[[nodiscard]] absl::StatusOr<KeeperClaim> claim_directory(const ClusterLayout& layout);
+[[nodiscard]] absl::StatusOr<KeeperClaim> claim_directory(const ClusterLayout& layout,
+                                                          std::uint16_t networks = 1);
 
 // NotFound unless a cluster is up in that directory.
 [[nodiscard]] absl::StatusOr<std::shared_ptr<ClusterMemory>> attach_memory(const ClusterLayout& layout);
