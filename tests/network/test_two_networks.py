@@ -79,6 +79,12 @@ class TwoNetworks(RouterTest):
         self.await_problem("the second control network fails")
         self.router.tidegate("group set other --cap 1Gbps --wait")
 
+    def test_status_names_an_idle_network_that_passes_no_tcp(self):
+        run(["nft", "table inet wall { chain in { type filter hook input priority 0; "
+             "iif lan1 tcp dport 7400 drop; }; }"], "router")
+        self.start()
+        self.await_problem("the second control network fails between a0 and: s0")
+
 
 if __name__ == "__main__":
     enter_own_namespaces()

@@ -51,7 +51,7 @@ class LostNetwork : public testing::TestWithParam<std::tuple<const char*, int>> 
 TEST_P(LostNetwork, CostsNoLeaseAndUnderHalfAPercentOfThatSecond) {
   const auto& [nodes, way] = GetParam();
   Plan plan = busy_plan();
-  static const Outcome kCalm = simulate(plan, {});
+  static const Outcome calm = simulate(plan, {});
   plan.mishaps.push_back({.kind = Mishap::Kind::kLostNetwork,
                           .at = kLossAt,
                           .length = 1h,
@@ -62,7 +62,7 @@ TEST_P(LostNetwork, CostsNoLeaseAndUnderHalfAPercentOfThatSecond) {
   for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
   EXPECT_EQ(outcome.leases_lost, 0);
   for (const std::uint32_t row : {0, 1, 2}) {
-    const double part = forwarded(plan, outcome, row) / forwarded(plan, kCalm, row);
+    const double part = forwarded(plan, outcome, row) / forwarded(plan, calm, row);
     RecordProperty(plan.scenario.groups[row].name, std::to_string(part));
     EXPECT_GT(part, 0.995) << plan.scenario.groups[row].name;
   }

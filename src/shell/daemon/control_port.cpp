@@ -137,8 +137,9 @@ void ControlPort::log_problems(std::vector<std::string> problems) {
 }
 
 void ControlPort::count_failing_paths(Instant now) {
+  transport_->probe_idle_ports(now);
   for (std::size_t network = 0; network < kNetworks; ++network)
-    failing_paths_.at(network) = transport_->paths().failing(now, network).size();
+    failing_paths_.at(network) = transport_->failing_paths(now, network).size();
 }
 
 void ControlPort::look_at_keys(Instant now) {

@@ -223,7 +223,7 @@ std::vector<std::string> Transport::problems(Instant now) const {
                     ", but their usage does not come by TCP:" + names);
   for (std::size_t network = 0; network < kNetworks; ++network) {
     names.clear();
-    for (const NodeId peer : paths_.failing(now, network)) names += " " + to_string(peer);
+    for (const NodeId peer : failing_paths(now, network)) names += " " + to_string(peer);
     if (!names.empty())
       lines.push_back(std::string(network == 0 ? "the first" : "the second") +
                       " control network fails between " + to_string(options_.self) + " and:" + names);

@@ -24,6 +24,7 @@
 #include "net/frame_queue.h"
 #include "net/notary.h"
 #include "net/parcels.h"
+#include "net/port_probe.h"
 #include "net/routes.h"
 #include "net/socket.h"
 #include "net/stream_listener.h"
@@ -111,6 +112,9 @@ class Transport final : public Outbox {
   // speak from an unknown one. From level 2, call it twice a second.
   void check_addresses(const std::vector<NodeId>& allocators = {});
 
+  // Call it twice a second.
+  void probe_idle_ports(Instant now);
+
   void set_keys(Keyring keys);
   [[nodiscard]] const Keyring& keys() const { return options_.keys; }
   [[nodiscard]] Sessions& sessions() const { return *sessions_; }
@@ -149,7 +153,7 @@ class Transport final : public Outbox {
   }
   [[nodiscard]] const VersionWatch& versions() const { return versions_; }
   [[nodiscard]] std::vector<std::string> problems(Instant now) const;
-  [[nodiscard]] const Paths& paths() const { return paths_; }
+  [[nodiscard]] std::vector<NodeId> failing_paths(Instant now, std::size_t network) const;
   [[nodiscard]] Endpoint address(std::size_t network = 0) const {
     return Endpoint::of_socket(sockets_.at(network).datagrams.get());
   }
@@ -219,6 +223,7 @@ class Transport final : public Outbox {
 
   Sockets sockets_;
   Paths paths_{std::bind_front(&Transport::send_path_check, this)};
+  PortProbe idle_ports_;
   std::atomic<bool> reading_priority_ = false;
   Fd other_family_;  // A socket that is bound to an IPv4 address cannot send to IPv6, nor the reverse.
   DatagramBatch incoming_;

@@ -50,6 +50,25 @@ bool Transport::crosses_at_once(std::string_view datagram, Instant now, std::siz
   return delay == 0ns;
 }
 
+void Transport::probe_idle_ports(Instant now) {
+  std::map<NodeId, Endpoint> ports;
+  for (const auto& [peer, path] : paths_.choices()) {
+    const std::optional<Endpoint> second = route_to(now, peer).value_or(Routes::Route{}).second;
+    const bool talks_by_stream = peer.role == Role::kAllocator || options_.self.role == Role::kAllocator;
+    if (second && talks_by_stream && !path.is_blind && routes_.heard_for(now, peer) > 0s)
+      ports[peer] = *second;
+  }
+  idle_ports_.look(now, ports);
+}
+
+std::vector<NodeId> Transport::failing_paths(Instant now, std::size_t network) const {
+  std::vector<NodeId> peers;
+  std::ranges::set_union(paths_.failing(now, network),
+                         network == 1 ? idle_ports_.closed() : std::vector<NodeId>(),
+                         std::back_inserter(peers));
+  return peers;
+}
+
 void Transport::send_path_check(NodeId to, const wire::PathCheck& check) {
   if (const std::optional<Routes::Route> route = route_to(local_now(), to); !route || !route->second) return;
   wire::Envelope message;

@@ -50,8 +50,8 @@ enum Belongings : std::uint8_t {
   kControlListener,
   kControlDatagrams,
   kReminders,
-  kBelongings = kControlListener + 6,
 };
+inline constexpr std::size_t kBelongings = kControlListener + 2 * 3;
 
 struct Message {
   Header header;
