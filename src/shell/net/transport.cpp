@@ -46,6 +46,12 @@ bool is_urgent(const wire::Envelope& message) {
   return !keeps_its_order(message.consensus());
 }
 
+// One takes the place of a message that has to wait for a session, and none follows it for a while.
+bool is_hello(std::string_view frame) {
+  return FrameHeader::read(frame).version == kSealedVersion &&
+         static_cast<SealedKind>(frame[kHeaderBytes]) == SealedKind::kHello;
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Transport>> Transport::open(EventLoop& loop, TransportOptions options,
@@ -275,7 +281,8 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
   if (is_urgent(message) && size <= kLongestDatagramPayload + kLongestStamp) {
     if (std::optional<std::string> frame = sessions_->seal(now, to, std::move(payload))) {
       if (route->perhaps) queue_datagram(*route->perhaps, *frame);
-      if (path.copies(message) && route->second) send_datagram(1 - path.datagrams, to, *route, *frame);
+      if (route->second && (path.copies(message) || is_hello(*frame)))
+        send_datagram(1 - path.datagrams, to, *route, *frame);
       send_datagram(path.datagrams, to, *route, *std::move(frame));
     }
   } else if (trunk_ != nullptr) {
