@@ -41,6 +41,7 @@ class StolenKey : public SmallRegion {
     wire::Delta table;
     table.set_version(version);
     *table.mutable_region() = to_spec(s(2).server->region());
+    chunk.mutable_feed()->mutable_chunk()->set_edition(1);
     chunk.mutable_feed()->mutable_chunk()->set_delta(table.SerializeAsString());
     say(to, offer);
     say(to, chunk);
