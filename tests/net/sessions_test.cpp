@@ -198,12 +198,22 @@ TEST_F(Sealed, ARevokedKeyIsCutOffAtOnceAndTheNextOneWorks) {
     other->sessions.set_serials({{kS2, 50}});
     EXPECT_FALSE(reaches_soon(server, *other) || reaches_soon(*other, server));
     EXPECT_FALSE(reaches(server, *other, reminder()) || reaches(*other, server, reminder()));
-    EXPECT_EQ(server.sessions.is_revoked(), other == &allocator) << "a peer's word does not stop it";
+    EXPECT_EQ(server.sessions.is_revoked(), other == &allocator) << "one peer's word does not stop it";
   }
   now += 1s;
   server.sessions.set_keys(own_keys(kS2, 50));
   EXPECT_FALSE(server.sessions.is_revoked());
   EXPECT_TRUE(reaches(server, allocator) && reaches(peer, server));
+}
+
+TEST_F(Sealed, TwoPeersTellAServerOfItsRevocationAsOneAllocatorDoes) {
+  for (const NodeId id : {kS1, kS1, kS3}) {
+    EXPECT_FALSE(server.sessions.is_revoked());
+    End peer(id, own_keys(id));
+    peer.sessions.set_serials({{kS2, 50}});
+    EXPECT_FALSE(reaches(server, peer));
+  }
+  EXPECT_TRUE(server.sessions.is_revoked());
 }
 
 TEST_F(Sealed, TheClusterKeyRotatesInThreeStepsAndLosesNoMessage) {

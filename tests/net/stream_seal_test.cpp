@@ -46,8 +46,9 @@ TEST_F(SealedStream, ARevocationEndsItAndAllowsNoOther) {
   allocator.sessions.set_serials({{server.id, 1}});
   EXPECT_NE(open(caller.seal("a statement")).verdict, kFresh);
   StreamAnswerer next;
-  EXPECT_EQ(next.greet(now, allocator.sessions, StreamCaller(server.sessions, allocator.id).greeting()).verdict,
-            kRefused);
+  EXPECT_EQ(
+      next.greet(now, allocator.sessions, StreamCaller(server.sessions, allocator.id).greeting()).verdict,
+      kRefused);
 }
 
 }  // namespace

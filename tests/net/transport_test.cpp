@@ -18,6 +18,18 @@ using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
 
+TEST_F(TransportTest, APeerWithAnotherKeyIsNamedUntilThatIsMended) {
+  right->set_address(kLeft, left->address());
+  left->set_keys(key_of('x'));
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(refuse(1));
+  EXPECT_THAT(right->problems(local_now()), testing::ElementsAre(testing::EndsWith("do not match: s0")));
+  left->set_keys(key_of('k'));
+  left->send(kRight, lease_message());
+  ASSERT_TRUE(receive(1));
+  EXPECT_THAT(right->problems(local_now()), testing::IsEmpty());
+}
+
 TEST_F(TransportTest, CompressesLongDeltasWithTheirStamp) {
   wire::Envelope message;
   message.mutable_feed()->mutable_deltas()->add_deltas(std::string(20'000, 'x'));

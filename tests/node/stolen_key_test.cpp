@@ -87,7 +87,7 @@ TEST_F(StolenKey, GivesARunningServerNoTableEvenInAnOutage) {
   EXPECT_TRUE(knows_acme(0));
   kill(allocators);
   run(3s);
-  lend_empty_table(server_id(0), version_of(0) + 1);
+  for (int turn = 0; turn < 30; ++turn) lend_empty_table(server_id(0), version_of(0) + 1);
   EXPECT_TRUE(knows_acme(0));
   EXPECT_EQ(state_of(0), LeaseState::kHeadless);
 }
@@ -123,6 +123,24 @@ TEST_F(StolenKey, AnHonestPeerStillLendsItsTableInAnOutage) {
   start_with_own_key(server_id(0));
   run(3s);
   EXPECT_TRUE(knows_acme(0));
+  EXPECT_EQ(state_of(0), LeaseState::kHeadless);
+}
+
+TEST_F(StolenKey, ARunningServerBorrowsWhatTwoPeersHaveAndCannotPassOnAsChanges) {
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return from != server_id(0) && to != server_id(0);
+  };
+  run(1s);
+  ASSERT_TRUE(save(put("late", "10.0.0.9")).ok());
+  for (const NodeId peer : {server_id(1), kThief}) {
+    start_with_own_key(peer);
+    run(3s);
+  }
+  ASSERT_LT(version_of(0), version_of(1));
+  kill(allocators);
+  filter = nullptr;
+  run(4s);
+  EXPECT_EQ(version_of(0), version_of(1));
   EXPECT_EQ(state_of(0), LeaseState::kHeadless);
 }
 

@@ -43,6 +43,7 @@ struct Arguments {
   std::vector<std::string> servers;
   std::string keys_to;
   bool all = false;
+  bool unlisted = false;
   bool powered_off = false;
   bool wait = false;
   double idle_s = 2;
@@ -112,9 +113,13 @@ class FleetChange {
   }
 
   void revoke(NodeId id) {
+    if (!arguments_.unlisted && entry_of(get_json(client_, "/v1/status"), server_only(id)).is_null())
+      fail(absl::NotFoundError(to_string(id) + " is not in the roster; if you mean it, add --unlisted"));
     const Json saved = Json::parse(or_fail(send({.method = "DELETE", .path = key_path_of(id)})).body);
     print(arguments_.target->json ? to_text({{"id", to_string(id)}, {"version", saved.at("version")}})
-                                  : fmt::format("Saved at version {}.\n", cell(saved.at("version"))));
+                                  : fmt::format("Saved at version {}. If {} has the cluster key, rotate that "
+                                                "too, as it cannot be revoked.\n",
+                                                cell(saved.at("version")), to_string(id)));
   }
 
   void remove(NodeId id) { step(id, removing(id), kRemoved); }
@@ -387,6 +392,7 @@ void add_revoke(CLI::App& fleet) {
   CLI::App& command = *fleet.add_subcommand("revoke", "Cut off whoever has a server's own key, at once");
   const auto arguments = std::make_shared<Arguments>();
   command.add_option("node", arguments->node, "Its name")->required();
+  command.add_flag("--unlisted", arguments->unlisted, "Although it is not in the roster");
   arguments->target = add_target_options(command);
   command.callback([arguments] { FleetChange(*arguments).revoke(node_named(arguments->node)); });
 }

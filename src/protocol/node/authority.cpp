@@ -1,6 +1,7 @@
 #include "node/authority.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "lease/timing.h"
 
@@ -9,6 +10,15 @@ namespace {
 
 // An allocator that runs has answered a starting server by then.
 constexpr Duration kAllocatorsGoFirst = 300ms;
+
+// A peer that has the signed changes has passed them on by then.
+constexpr Duration kChangesComeWithin = 500ms;
+
+std::uint64_t version_shown(const wire::Envelope& message) {
+  const wire::LeaseMessage& lease = message.lease();
+  return std::max({lease.roll_call_reply().version(), lease.pledge().version(), lease.proof().version(),
+                   message.feed().deltas().newest()});
+}
 
 bool may_tell_allocator(const wire::LeaseMessage& message) {
   return message.has_heartbeat() || message.has_reminder_request() || message.reserve_notice().is_hearsay();
@@ -65,11 +75,22 @@ bool BorrowingRule::refuses(Instant now, NodeId from, const wire::Envelope& mess
   return lends(from, message.feed()) && now < served_at_ + kAllocatorsGoFirst;
 }
 
-bool BorrowingRule::declines(NodeId from, const wire::Envelope& message, bool has_forwarded) {
-  has_forwarded_ |= has_forwarded;
+bool BorrowingRule::declines(Instant now, NodeId from, const wire::Envelope& message,
+                             const Standing& standing) {
+  has_forwarded_ |= standing.has_forwarded;
+  if (std::exchange(version_, standing.version) != standing.version) {
+    first_ahead_.reset();
+    stuck_from_ = kNever;
+  }
+  if (from.role == Role::kServer && version_shown(message) > version_) {
+    if (!first_ahead_) first_ahead_ = from;
+    if (first_ahead_ != from || standing.peers == 1)
+      stuck_from_ = std::min(stuck_from_, now + kChangesComeWithin);
+  }
   if (!lends(from, message.feed())) return false;
-  has_borrowed_ |= !has_forwarded_ && message.feed().has_chunk();
-  return has_forwarded_;
+  if (has_forwarded_ && now < stuck_from_) return true;
+  has_borrowed_ |= message.feed().has_chunk();
+  return false;
 }
 
 }  // namespace tidegate

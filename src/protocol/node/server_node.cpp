@@ -63,7 +63,10 @@ std::vector<std::string> ServerNode::problems(Instant now) const {
 void ServerNode::receive(Instant now, NodeId from, const wire::Envelope& message) {
   Parts& parts = *parts_;
   if (parts.key != KeyStanding::kCluster &&
-      parts.borrowing.declines(from, message, parts.lease.lease_state(now) != LeaseState::kStarting))
+      parts.borrowing.declines(now, from, message,
+                               {.has_forwarded = parts.lease.lease_state(now) != LeaseState::kStarting,
+                                .version = parts.applied_version,
+                                .peers = region().servers.size() - 1}))
     return;
   parts.note_standing(now);
   if (parts.threaded) parts.coordinator.land(now);

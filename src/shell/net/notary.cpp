@@ -87,6 +87,13 @@ bool Notary::admits(NodeId from, const wire::Envelope& message) {
   return std::ranges::all_of(digests, [&](const Digest& digest) { return kept_.contains(digest); });
 }
 
+void Notary::strike_changes(wire::FeedMessage& message) {
+  wire::DeltaBatch offer;
+  offer.set_after(message.deltas().after() + message.piece().after());
+  offer.set_newest(message.deltas().newest() + message.piece().newest());
+  *message.mutable_deltas() = std::move(offer);
+}
+
 void Notary::keep(wire::Affidavit affidavit) {
   const auto shared = std::make_shared<const wire::Affidavit>(std::move(affidavit));
   for (const Digest& digest : split(shared->digests())) {

@@ -31,6 +31,9 @@ class Notary {
   void add_to(wire::Envelope& stamp, NodeId to, const wire::FeedMessage& message);
   [[nodiscard]] bool admits(NodeId from, const wire::Envelope& message);
 
+  // For changes that were not admitted. They become an offer of the peer's table, as if it had them no more.
+  static void strike_changes(wire::FeedMessage& message);
+
  private:
   using Digest = std::array<char, 16>;
   using Shared = std::shared_ptr<const wire::Affidavit>;

@@ -24,7 +24,8 @@ std::string level_notice(const Credentials& own, NodeId to) {
 Sessions::Sessions(NodeId self, Keyring keys)
     : own_(std::make_shared<const Credentials>(Credentials{self, std::move(keys)})),
       peers_(std::size_t{2} * kMaxNodeIndex),
-      takes_clear_until_(own_->keys.may_speak_in_clear() ? kNever : kLongAgo) {}
+      takes_clear_until_(own_->keys.may_speak_in_clear() ? kNever : kLongAgo),
+      revoked_by_(self) {}
 
 std::unique_lock<std::mutex> Sessions::lock(NodeId node, Peer*& peer) {
   peer = &peers_.at(node.index + (node.role == Role::kAllocator ? kMaxNodeIndex : 0));
@@ -53,6 +54,7 @@ void Sessions::publish(Credentials credentials) {
 void Sessions::set_keys(Keyring keys) {
   if (keys == own_->keys) return;
   is_revoked_ = false;
+  revoked_by_ = own_->self;
   if (!keys.may_speak_in_clear()) takes_clear_until_ = kLongAgo;
   if (keys.may_speak_in_clear() && !has(level_, kSealedTraffic)) takes_clear_until_ = kNever;
   publish({own_->self, std::move(keys), own_->serials});
@@ -101,7 +103,10 @@ Opened Sessions::open(Instant now, std::string_view bytes, std::string& room) {
   Opened opened = peer->sessions->open(now, *peer->own, bytes, room);
   if (opened.verdict == Verdict::kFresh || (opened.verdict == Verdict::kHandshake && !opened.answers.empty()))
     peer->speaks_sealed = peer->sessions->has_session();
-  if (opened.is_revocation && sender.role == Role::kAllocator) is_revoked_ = true;
+  if (opened.is_revocation && !peer->own->keys.has_cluster_key()) {
+    const NodeId last = revoked_by_.exchange(sender);
+    if (sender.role == Role::kAllocator || (last != sender && last != peer->own->self)) is_revoked_ = true;
+  }
   return opened;
 }
 

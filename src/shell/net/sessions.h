@@ -36,7 +36,7 @@ class Sessions {
   [[nodiscard]] bool takes_clear(Instant now) const { return now < takes_clear_until_.load(); }
   [[nodiscard]] Identity guess(NodeId peer);
 
-  // Whether an allocator has said so of the present keys.
+  // Whether an allocator, or two servers, have said so of the present keys.
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
 
  private:
@@ -59,6 +59,7 @@ class Sessions {
   std::atomic<Instant> takes_clear_until_;
   std::atomic<bool> has_taken_clear_ = false;
   std::atomic<bool> is_revoked_ = false;
+  std::atomic<NodeId> revoked_by_;  // The last to say so, or else this node.
 };
 
 }  // namespace tidegate

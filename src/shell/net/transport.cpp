@@ -387,6 +387,14 @@ std::optional<NodeId> Transport::take_datagram(std::string_view bytes, Instant n
   const Opened opened = sessions_->open(now, bytes, room);
   const bool is_taken = take(opened, now, origin);
   room_ = std::move(room);
+  // Anybody can claim a name, so this goes by the address too, and only while that node is otherwise silent.
+  if (opened.verdict == Opened::Verdict::kRefused && opened.answers.empty() && origin.source != nullptr &&
+      bytes.size() >= kFrameOverhead) {
+    const NodeId claimed = FrameHeader::read(bytes).sender;
+    const std::optional<Routes::Route> route = routes_.find(now, claimed);
+    if (route && route->address == *origin.source && routes_.heard_for(now, claimed) == 0s)
+      versions_.note_wrong_key(now, claimed);
+  }
   return is_taken ? std::optional(opened.frame.sender) : std::nullopt;
 }
 
@@ -491,11 +499,13 @@ void Transport::deliver(const Frame& frame) {
   alignas(std::max_align_t) std::array<char, 16384> room;
   google::protobuf::Arena arena(room.data(), room.size());
   wire::Envelope& message = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
-  if (!frame.parse(message) || (message.has_feed() && !notary_.admits(frame.sender, message))) {
+  if (!frame.parse(message)) {
     ++counters_.messages_refused;
     return;
   }
   ++counters_.messages_received;
+  if (message.has_feed() && !notary_.admits(frame.sender, message))
+    Notary::strike_changes(*message.mutable_feed());
   if (message.has_address_check()) return on_address_check(frame.sender, message.address_check());
   if (message.has_parcel()) return on_parcel(frame.sender, message.parcel());
   if (message.has_path_check()) return on_path_check(frame.sender, message.path_check());

@@ -27,6 +27,10 @@ std::vector<std::string> VersionWatch::problems(Instant now) const {
   std::vector<std::string> problems;
   problems.reserve(names.size());
   for (const auto& [version, list] : names) {
+    if (version == kWrongKey) {
+      problems.push_back("refused, as their keys and this node's do not match:" + list);
+      continue;
+    }
     problems.push_back(fmt::format("on another release, and refused (control format {}, not {}):{}", version,
                                    kControlVersion, list));
   }
