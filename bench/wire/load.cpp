@@ -1,5 +1,6 @@
 // Plays the hosts on both sides of a wire, and prints as JSON what crossed it in each millisecond. It writes
-// and reads every byte of every frame. scripts/lib/wire_region.py makes its one argument, a plan.
+// and reads every byte of every frame, unless the plan says "headers_only". scripts/lib/wire_region.py makes
+// its one argument, a plan.
 //
 // It prints a line once both links are up, and then reads when to start, in nanoseconds of the steady clock.
 #include <absl/random/random.h>
@@ -15,6 +16,7 @@
 
 #include "cores.h"
 #include "crowd.h"
+#include "headers_only.h"
 #include "ports/memif/memif_port.h"
 
 namespace tidegate::bench {
@@ -155,7 +157,7 @@ void run(const json& plan) {
   const std::array<Side, 2> sides = plan.at("sides");
   // Each side has threads of its own, and so pools.
   std::array<std::vector<ports::FramePool>, 2> pools;
-  std::array<std::unique_ptr<ports::Port>, 2> ends;
+  std::array<std::unique_ptr<ports::memif::MemifPort>, 2> ends;
   for (const std::size_t side : {0, 1}) {
     constexpr std::size_t kBuffers = 4096;
     while (pools[side].size() < sides[side].cores.size())
@@ -178,16 +180,15 @@ void run(const json& plan) {
 
   std::array<std::deque<std::vector<Tally>>, 2> tallies;
   {
-    const std::jthread watch([&](const std::stop_token& stop) {
-      while (!stop.stop_requested()) std::ignore = are_up();
-    });
     std::vector<std::jthread> threads;
     for (const std::size_t side : {0, 1}) {
       for (std::size_t queue = 0; queue < sides[side].cores.size(); ++queue) {
         const std::span<Tally> own = tallies[side].emplace_back(plan.at("ms").get<std::size_t>());
         threads.emplace_back([&, side, queue, own] {
           settle_on(sides[side].cores[queue]);
-          Hosts(sides[side], side == 1, *ends[side], queue, pools[side][queue]).play(start, own);
+          HeadersOnly brief(ends[side]->connection(), pools[side][queue]);
+          ports::Port& port = plan.at("headers_only") ? static_cast<ports::Port&>(brief) : *ends[side];
+          Hosts(sides[side], side == 1, port, queue, pools[side][queue]).play(start, own);
         });
       }
     }

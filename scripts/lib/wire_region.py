@@ -15,6 +15,8 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 PROGRAMS = pathlib.Path(os.environ.get("TIDEGATE_BUILD_DIR", ROOT / "build")) / "bin"
 GROUPS, MEMBERS_EACH, BUSY_GROUPS = 30_000, 50, 10  # As in bench/wire/crowd.h.
 MEAN_BITS = 8 * (7 * 64 + 4 * 576 + 1500) / 12
+HEADERS_ONLY = ("the hosts write and read only each frame's first 64 bytes, as copying\n"
+                "the rest takes them longer than the wire, which never touches it")
 
 Tally = dict[str, Any]  # Of a millisecond: see bench/wire/load.cpp.
 
@@ -64,10 +66,11 @@ def seconds_of(each_ms: list[int], span_ms: int = 1000) -> list[int]:
 class Load:
     """The hosts of one wire. See Side in bench/wire/load.cpp."""
 
-    def __init__(self, cleanup: contextlib.ExitStack, sides: list[dict], ms: int,
+    def __init__(self, cleanup: contextlib.ExitStack, sides: list[dict], ms: int, headers_only: bool,
                  other_cores: list[int]) -> None:
+        plan = {"sides": sides, "ms": ms, "headers_only": headers_only}
         self.process = cleanup.enter_context(running(
-            *on(other_cores), PROGRAMS / "wire_load", json.dumps({"sides": sides, "ms": ms}),
+            *on(other_cores), PROGRAMS / "wire_load", json.dumps(plan),
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
 
     def await_links(self) -> None:

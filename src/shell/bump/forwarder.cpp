@@ -32,17 +32,20 @@ Forwarder::Forwarder(ServerHost& host, std::size_t queue, ports::Port& outside, 
 void Forwarder::run(const std::stop_token& stop) {
   register_thread();
   prctl(PR_SET_TIMERSLACK, 1);
-  Instant busy_at = local_now();
-  Instant sampled_at = busy_at;
+  auto busy_at = std::chrono::steady_clock::now();  // It is cheaper than local_now().
+  auto sampled_at = busy_at;
   while (!stop.stop_requested()) {
-    const bool has_uploads = take_from(kMembers);
-    const bool has_downloads = take_from(kOutside);
-    const Instant now = local_now();
+    // Both first, so that their headers have time to reach the cache.
+    const std::size_t uploads = ports_[kMembers]->receive(queue_, frames_[kMembers]);
+    const std::size_t downloads = ports_[kOutside]->receive(queue_, frames_[kOutside]);
+    const auto now = std::chrono::steady_clock::now();
+    if (uploads > 0) police(kMembers, std::span(frames_[kMembers]).first(uploads));
+    if (downloads > 0) police(kOutside, std::span(frames_[kOutside]).first(downloads));
     if (now - sampled_at > kSampleGap) {
       wants_sample_ = true;
       sampled_at = now;
     }
-    if (has_uploads || has_downloads) {
+    if (uploads + downloads > 0) {
       busy_at = now;
       continue;
     }
@@ -52,24 +55,21 @@ void Forwarder::run(const std::stop_token& stop) {
   }
 }
 
-bool Forwarder::take_from(Side side) {
-  const std::size_t received = ports_[side]->receive(queue_, frames_);
-  if (received == 0) return false;
+void Forwarder::police(Side side, std::span<ports::Frame> frames) {
   const tidegate_format format = side == kMembers ? TIDEGATE_FRAMES_FROM_MEMBERS : TIDEGATE_FRAMES_TO_MEMBERS;
   const std::size_t longest = ports_[1 - side]->longest_frame();
   std::size_t count = 0;
-  for (ports::Frame& frame : std::span(frames_).first(received)) {
+  for (ports::Frame& frame : frames) {
     if (frame.size > longest) {
       drop_too_big(frame, format);
       continue;
     }
-    if (&frame != &frames_[count]) frames_[count] = frame;
-    frames_[count++].from.port = side;
+    if (&frame != &frames[count]) frames[count] = frame;
+    frames[count++].from.port = side;
   }
-  if (count > 0 && std::exchange(wants_sample_, false)) sample(frames_.front(), format);
+  if (count > 0 && std::exchange(wants_sample_, false)) sample(frames.front(), format);
   const tidegate_data_plane callbacks = plane(format);
-  tidegate_worker_run(&worker_, frames_.data(), count, &callbacks);
-  return true;
+  tidegate_worker_run(&worker_, frames.data(), count, &callbacks);
 }
 
 void Forwarder::drop_too_big(const ports::Frame& frame, tidegate_format format) {

@@ -30,7 +30,7 @@ class Forwarder {
 
   static constexpr std::size_t kBurst = 64;
 
-  [[nodiscard]] bool take_from(Side side);
+  void police(Side side, std::span<ports::Frame> frames);
   void drop_too_big(const ports::Frame& frame, tidegate_format format);
   void sample(const ports::Frame& frame, tidegate_format format);
   [[nodiscard]] tidegate_data_plane plane(tidegate_format format);
@@ -40,7 +40,7 @@ class Forwarder {
   bool wants_sample_ = false;
   Published<std::uint64_t> paying_samples_;
   Published<std::uint64_t> reversed_samples_;
-  std::array<ports::Frame, kBurst> frames_{};
+  std::array<std::array<ports::Frame, kBurst>, 2> frames_{};
   tidegate_worker worker_;
 };
 

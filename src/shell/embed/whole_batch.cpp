@@ -11,6 +11,9 @@ namespace {
 // Nothing wakes a worker when the verdict on a held packet is ready.
 constexpr Duration kReleaseGap = 200us;
 
+// Packets whose waits for memory overlap. They leave in shorter runs.
+constexpr std::size_t kAdmitted = 2 * kRun;
+
 template <typename Item>
 using Run = boost::container::static_vector<Item, kRun>;
 
@@ -26,8 +29,8 @@ class WholeBatch {
       end();
     }
     format_ = plane_.format;
-    for (std::size_t first = 0; first < buffers.size(); first += kRun)
-      admit(local_now(), buffers.subspan(first, std::min(kRun, buffers.size() - first)));
+    for (std::size_t first = 0; first < buffers.size(); first += kAdmitted)
+      admit(local_now(), buffers.subspan(first, std::min(kAdmitted, buffers.size() - first)));
     end();
     worker_.rest();
   }
@@ -60,8 +63,8 @@ class WholeBatch {
 
   void admit(Instant now, std::span<const tidegate_buffer> buffers) {
     handle_.duties->owe(Duties::kEndBatch);
-    std::array<const tidegate_buffer*, kRun> policed{};
-    std::array<PacketHeader, kRun> headers;
+    std::array<const tidegate_buffer*, kAdmitted> policed{};
+    std::array<PacketHeader, kAdmitted> headers;
     std::size_t count = 0;
     for (const tidegate_buffer& buffer : buffers) {
       PacketHeader& header = headers[count];
@@ -78,8 +81,8 @@ class WholeBatch {
     handle_.counters.received.add(buffers.size());
 
     const std::span packets = std::span(headers).first(count);
-    std::array<Charge, kRun> charges;
-    std::array<Decision, kRun> decisions;
+    std::array<Charge, kAdmitted> charges;
+    std::array<Decision, kAdmitted> decisions;
     worker_.classify(packets, std::span(charges).first(count));
     if (node_ != nullptr) {
       node_->admit(now, packets, std::span(decisions).first(count));

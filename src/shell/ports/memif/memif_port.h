@@ -39,6 +39,9 @@ class MemifPort final : public Port {
   Link check_link() override;
   [[nodiscard]] std::uint64_t overflowed() const override { return overflowed_; }
 
+  // For that thread too. Null while the link is down.
+  [[nodiscard]] std::shared_ptr<const Connection> connection() const { return connection_; }
+
  private:
   struct alignas(64) Queue {
     std::uint64_t changes = 0;  // That it has followed.

@@ -215,6 +215,7 @@ class ClientRings final : public Rings {
       lend(out_, static_cast<std::byte*>(frame.bytes), frame.size);
     out_.header().head.store(out_.head, std::memory_order_release);
     out_.wake_reader();
+    out_.prefetch(out_.head + kLine / sizeof(Slot), count);  // For the next call.
     return count;
   }
 
