@@ -17,8 +17,8 @@ import unittest
 from attached_router import skip_without_bpf
 from host import floor
 from network import SKIPPED, enter_own_namespaces, eventually, run, words_for
-from wire_rig import (LINK_ADDRESSES, MEMBERS, SERVERS, STRANGERS, Tap, WireRegion, frame, fullest_second,
-                      lay_links, offer, packet)
+from wire_rig import (LINK_ADDRESSES, MEMBERS, SERVERS, STRANGERS, UNIT, Tap, WireRegion, frame,
+                      fullest_second, lay_links, offer, packet)
 
 FLOWS = 16
 ECT, CE = 2, 3
@@ -198,6 +198,25 @@ class Wire(unittest.TestCase):
                 eventually(lambda: server.poll() is not None or "link" in self.region.ask("s0", "/readyz")[1])
                 self.assertIsNone(server.poll())
                 server.kill()
+
+    def test_the_unit_allows_every_system_call_of_a_start(self):
+        if subprocess.getstatusoutput("strace true && systemd-analyze --version")[0] != 0:
+            self.skipTest("it needs strace and systemd-analyze")
+
+        def calls_in(names):
+            for name in names:
+                if name.startswith("@"):
+                    listing = run(f"systemd-analyze syscall-filter {name}")
+                    yield from calls_in(re.findall(r"^ +([@\w-]+)$", listing, re.M))
+                yield name
+        allowed = set(calls_in(re.search("^SystemCallFilter=(.*)", UNIT.read_text(), re.M)[1].split()))
+        # It opens both ports, and then finds that it may not have the core.
+        self.region.write([{"wire": {**SERVERS[0]["wire"], "cores": [1023]}}, SERVERS[1]])
+        log = self.region.folder / "calls"
+        subprocess.run(["strace", "-f", "-o", log, *self.region.command("server", "s0")], timeout=120)
+        made = set(re.findall(r"^\d+ +(\w+)\(", log.read_text(), re.M))
+        self.assertIn("bpf", made)
+        self.assertEqual(made - allowed, set())
 
     def test_crossed_cables_fail_the_status(self):
         self.start("--cap 10Mbps")
