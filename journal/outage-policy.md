@@ -22,6 +22,7 @@ then allows the larger of the slice and cap ÷ N. So meters, lanes and the kerne
 | --- | --- | --- |
 | When it begins | At the short lease's end, with no dip; as the other policies do | The second. The owner gives a silent server's slice away after 170 ms, so with the first every stall would pass a cap twice over. The cost is half a second at cap ÷ N |
 | With pledges | Take only the even share, which is proved; keep the slices | Keep them. Otherwise the loss of the allocators would cost more traffic than the loss of the whole network |
+| Flows on tokens | Keep only granted slices; count the tokens of the last 250 ms too | The second. With the first, a tester found that a server with 92% of a full cap fell to cap ÷ N, as a trickle on another server had put that cap on its pool |
 | The bound | Twice the cap | That was a wrong guess. The owner gives a lost server's slice to another, which can be lost in turn: three servers passed three times the cap |
 
 ## A table on the disk

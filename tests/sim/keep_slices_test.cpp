@@ -44,6 +44,18 @@ TEST_F(KeepSlices, LeaveOneFlowItsWholeCapWithoutANetwork) {
   EXPECT_LT(fullest_second(), 1.01);
 }
 
+// Such a cap is served from its pool.
+TEST_F(KeepSlices, KeepWhatTokensGaveBesideATrickleOnAnotherServer) {
+  story.plan.scenario.groups[story.group].limits.caps = {scenario::mbps(10), scenario::mbps(10)};
+  for (const auto& [server, rate] :
+       {std::pair<std::uint16_t, Rate>(0, Rate{800'000}), {1, scenario::mbps(16)}})
+    story.script.offer(story.group, {.end = kForever, .rate = rate, .bytes = 1000, .servers = {server}});
+  cut_everything(4s);
+  play();
+  EXPECT_GT(4 * second(6s), 0.9);
+  EXPECT_LT(4 * fullest_second(), 1.1);
+}
+
 TEST_F(KeepSlices, AndWithoutAllocators) {
   story.flood({0});
   story.script.fault(2s, "kill", "a0-2");

@@ -4,6 +4,7 @@
 
 #include "base/shard_map.h"
 #include "datapath/address_shares.h"
+#include "datapath/token_use.h"
 #include "enforce/allowance.h"
 #include "packet/verdict.h"
 #include "policy/evenness.h"
@@ -120,6 +121,8 @@ struct Gate {
   Duration longest_wait{};
   Profile offered;
   MeanShare mean_share;
+
+  TokenUse token_use;
 
   [[nodiscard]] bool is_blocked() const { return allowance.cap() == kBlocked; }
   [[nodiscard]] bool pays_other_caps(Instant now) const { return now < joined_at + tuning::kSharedMemory; }

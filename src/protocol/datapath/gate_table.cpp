@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/slots.h"
 #include "datapath/lanes.h"
+#include "lease/terms.h"
 
 namespace tidegate {
 namespace {
@@ -126,7 +127,7 @@ Instant GateTable::grant(Instant now, CapId cap, Share slice, Instant since, boo
   const Instant free_from =
       is_default ? now : gate.allowance.grant(now, ladder_, slice, std::max(since, state_since_));
   retune(now, gate);
-  if (lanes_ != nullptr) lanes_->note_slice(gate);
+  if (lanes_ != nullptr) lanes_->note_slice(now, gate);
   return free_from;
 }
 
@@ -212,7 +213,7 @@ void GateTable::forfeit(Instant now) {
   for_each_gate([&](Gate& gate) {
     gate.slice_is_all = false;
     gate.allowance.replace(now, ladder_, 0, now);
-    if (std::exchange(gate.has_own_slice, false) && lanes_ != nullptr) lanes_->note_slice(gate);
+    if (std::exchange(gate.has_own_slice, false) && lanes_ != nullptr) lanes_->note_slice(now, gate);
     retune(now, gate);
   });
 }
@@ -223,7 +224,7 @@ void GateTable::forfeit_lapsed(Instant now, ShardId shard) {
   for (const auto& gate : shards_[shard].gates) {
     if (!gate->has_own_slice || gate->allowance.slice() <= ladder_.grace_share) continue;
     gate->allowance.replace(now, ladder_, ladder_.grace_share, now);
-    if (lanes_ != nullptr) lanes_->note_slice(*gate);
+    if (lanes_ != nullptr) lanes_->note_slice(now, *gate);
   }
 }
 
@@ -278,6 +279,7 @@ void GateTable::collect_usage(Instant now, std::vector<Usage>& usage) {
                            std::ranges::any_of(gate.dropped_bytes, std::identity{});
     take_usage(gate, usage, is_a_second && was_short);
     if (gate.held_bytes > 0) note_use(gate);
+    if (lanes_ != nullptr) lanes_->note_slice(now, gate);
   });
 }
 
@@ -313,6 +315,10 @@ void GateTable::follow_ladder(Instant now) {
   // The end of a short lease, or the next one, says nothing about what others may have used.
   if (state_ == before || !allows_tokens(state_) || !allows_tokens(before)) state_since_ = now;
   for_each_gate([&](Gate& gate) {
+    // As of the last heartbeat that won the lease, by when the owner may have been out of reach.
+    if (ladder_.keeps_slices)
+      gate.allowance.keep_as_well(
+          gate.token_use.share_as_of(ladder_.lease_until - kLeaseLength, gate.allowance.cap()));
     gate.allowance.follow(now, ladder_);
     retune(now, gate);
   });

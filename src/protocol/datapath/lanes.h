@@ -35,8 +35,10 @@ class Lanes {
   [[nodiscard]] const Buckets& buckets() const { return buckets_; }
   [[nodiscard]] const LaneTerms& terms(CapId cap) const { return terms_[cap]; }
   [[nodiscard]] const AddressChances& chances() const { return gates_.address_chances(); }
-  void note_slice(const Gate& gate) const {
-    if (options_.kernel != nullptr) options_.kernel->note_slice(gate.cap, gate.allowance.slice());
+  void note_slice(Instant now, const Gate& gate) const {
+    if (options_.kernel == nullptr) return;
+    options_.kernel->note_slice(
+        gate.cap, gate.allowance.slice() + gate.token_use.share_as_of(now, gate.allowance.cap()));
   }
   [[nodiscard]] float cap_bytes(CapId cap) const { return cap_bytes_[cap].get(); }  // A second.
   [[nodiscard]] LaneQueue queue(CapId cap) const { return terms_[cap].queue.get(); }

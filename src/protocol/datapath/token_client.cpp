@@ -184,6 +184,7 @@ void TokenClient::note_use(const HeldPacket& packet) {
     OpenAsk* const ask = find(path[i].shard, packet.asks[i]);
     if (ask == nullptr) continue;
     ask->used = true;
+    path[i].token_use.add(path[i].asked_at, packet.length);
     spent_.debts.emplace_back(path.gates[i], ask->debt);
     if (DebtNote* const note = path[i].allowance.note())
       note->tokens_paid_by = std::max(note->tokens_paid_by.load(), ask->token.until + ask->debt);

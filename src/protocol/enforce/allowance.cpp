@@ -51,7 +51,7 @@ void Allowance::replace(Instant now, const Ladder& ladder, Share slice, Instant 
   }
   const Share before = meter_.share();
   since = std::max(since, owed_until_);
-  if (cutting_ && ladder.usable(state_, slice_, cap_) > before)
+  if (cutting_ && usable(ladder) > before)
     postponed_ = {now + kWindow, std::max({now + debt(now), since, meter_.raised_at()})};
   const Instant free_from = resize(now, ladder, unless_cutting(now, since));
   owed_unseen_until_ = std::max(owed_unseen_until_, free_from);
@@ -63,7 +63,7 @@ bool Allowance::lasts_to_pay(Instant now, const Ladder& ladder, std::uint32_t le
 }
 
 Instant Allowance::resize(Instant now, const Ladder& ladder, Instant since) {
-  const Share share = ladder.usable(state_, slice_, cap_);
+  const Share share = usable(ladder);
   const Share was_small = std::exchange(small_share_, ladder.grace_share);
   if (is_lent() && (loan_.share > small_share_) != (loan_.share > was_small)) narrow(now, loan_.share);
   // The meter pays a debt sooner with a larger share. A bucket would keep all of that waiting for as long.

@@ -23,6 +23,9 @@ class Allowance {
   void follow(Instant now, const Ladder& ladder);
   void set_cap(Instant now, const Ladder& ladder, Rate cap);
 
+  // What counts beside the slice while the ladder `keeps_slices`, from the next follow() on.
+  void keep_as_well(Share share) { also_kept_ = share; }
+
   // The owner's word. A larger slice has belonged to nobody else since `since`. Returns from when whatever
   // this server has lost by it carries no traffic. While is_cutting() that is a window away, and owed_until()
   // will have a closer answer.
@@ -104,6 +107,11 @@ class Allowance {
   void settle(const Payment& payment, Instant left_by);
   void cancel(const Payment& payment);
 
+  [[nodiscard]] Share usable(const Ladder& ladder) const {
+    const bool keeps = state_ == LeaseState::kHeadless && ladder.keeps_slices;
+    return ladder.usable(state_, keeps ? std::max(slice_, std::min(kWholeCap, slice_ + also_kept_)) : slice_,
+                         cap_);
+  }
   [[nodiscard]] Bucket::Tariff tariff(Share share, Duration depth) const;
   void narrow(Instant now, Share share);
   void recall(Instant now, const Loan& loan, Area open, bool closes);
@@ -124,6 +132,7 @@ class Allowance {
   Rate cap_;
   Price price_;
   Share slice_ = 0;
+  Share also_kept_ = 0;
   LeaseState state_ = LeaseState::kAlone;  // The meter's share is what this state allows.
 
   Share owed_ = 0;
