@@ -190,6 +190,14 @@ class Wire(unittest.TestCase):
         self.assertCountEqual([arrival.frame for arrival in self.internet[0].collect()], up)
         self.expect_bill(2 * sum(range(100, 1300, 4)), 2 * 300 * 1250)
 
+    def test_a_second_server_on_the_same_devices_is_refused_and_leaves_the_first_alone(self):
+        self.start("--cap 10Gbps")
+        second = subprocess.run(self.region.command("server", "s0"), capture_output=True, text=True,
+                                timeout=60)
+        self.internet[0].send(frame(download(0)))
+        self.expect_bill(1250, 0)
+        self.assertIn("another wire server has outside0", second.stderr)
+
     def test_memif_starts_again_after_a_crash(self):
         port = "net_memif{0},id={0},role=server,socket-abstract=no,socket=" + f"{self.region.folder}/memif"
         self.region.write([{"wire": {"outside": port.format(0), "members": port.format(1)}}, SERVERS[1]])

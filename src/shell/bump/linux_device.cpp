@@ -7,8 +7,7 @@
 #include <net/if.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
-
-#include "net/fd.h"
+#include <sys/un.h>
 
 namespace tidegate::bump {
 namespace {
@@ -37,6 +36,16 @@ class Device {
 };
 
 }  // namespace
+
+// An abstract socket's name belongs to the network namespace, as the device does, and ends with its process.
+absl::StatusOr<Fd> reserve_linux_device(const std::string& name) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  ("tidegate-wire/" + name).copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  Fd mark(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  if (bind(mark.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return mark;
+  if (errno == EADDRINUSE) return absl::FailedPreconditionError("another wire server has " + name);
+  return errno_status("cannot reserve " + name);
+}
 
 absl::Status check_linux_queues(unsigned index, unsigned queues) {
   Device device(index);

@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "bump/copying_port.h"
 #include "bump/dpdk.h"
+#include "bump/linux_device.h"
 #include "ports/memif/memif_port.h"
 
 namespace tidegate::bump {
@@ -64,6 +65,9 @@ absl::Status PortPair::open_others(const Spellings& spellings, std::size_t threa
   std::vector<rte_mempool*> mbufs;
   for (const std::size_t side : {0, 1}) {
     if (ports_[side] != nullptr) continue;
+    if (const std::string device = spellings[side].get("iface"); !device.empty()) {
+      TIDEGATE_ASSIGN(reservations_[side], of_port(side, reserve_linux_device(device)));
+    }
     TIDEGATE_ASSIGN(std::unique_ptr port, of_port(side, DpdkPort::open(spellings[side])));
     while (mbufs.size() < threads) {
       TIDEGATE_ASSIGN(rte_mempool* const pool,

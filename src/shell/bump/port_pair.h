@@ -29,6 +29,7 @@ class PortPair {
   [[nodiscard]] absl::Status open_others(const Spellings& spellings, std::size_t threads,
                                          std::size_t in_hand);
 
+  std::array<Fd, 2> reservations_;
   std::vector<ports::FramePool> pools_;
   std::array<std::unique_ptr<ports::Port>, 2> ports_;
 };
