@@ -165,7 +165,7 @@ TEST_F(CustomerTest, ItExpiresDiesWithItsGroupAndANamesakeSeesNothingOfTheFirst)
 
   const Answer made = call("POST", "/v1/groups/acme/tokens", "", {{"idempotency-key", "once"}});
   token = call("POST", "/v1/groups/acme/tokens", "", {{"idempotency-key", "once"}}, 1).json.at("token");
-  EXPECT_EQ(token, made.json.at("token"));
+  EXPECT_EQ(token, made.json.value("token", ""));
   EXPECT_EQ(as_customer("/v1/events").json["events"].size(), 2);
   EXPECT_EQ(call("GET", "/v1/events?group=acme&last=100").json["events"].size(), 7);
   for (const std::string& target :

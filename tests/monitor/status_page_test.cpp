@@ -72,6 +72,7 @@ TEST_F(StatusPage, AGroupsTokenShowsThatGroupAloneWithItsQuotaAndMinimums) {
   EXPECT_TRUE(reads("#minimums", "100.64.0.12 Mbps–.*set the minimum of 100.64.0.1"));
   EXPECT_TRUE(reads("#events", "has used 100% of its quota"));
   EXPECT_TRUE(holds(R"(!/rival|Fleet|\b[as]\d\b/.test(document.body.innerText))"));
+  EXPECT_TRUE(holds("performance.getEntriesByName(origin + '/v1/events?last=0').length > 2"));
   ASSERT_TRUE(api->write_state("DELETE", "acme", "tokens", "").ok());
   EXPECT_TRUE(shows("not known"));
 }

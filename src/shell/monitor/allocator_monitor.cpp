@@ -328,7 +328,7 @@ class AllocatorMonitor final : public Monitor {
   // Goes on with the serial of the group that has the name, after a look. That shows every acknowledged
   // change, unless a lag is allowed and this replica knows the name.
   void with_group(const std::string& name, Lag lag, const http::Reply& reply,
-                  std::function<void(Instant, telemetry::Serial)> then) {
+                  const std::function<void(Instant, telemetry::Serial)>& then) {
     const auto go_on = [=, this](const absl::StatusOr<telemetry::Serial>& serial) {
       if (!serial.ok()) return reply(http::error_response(serial.status()));
       look([=, this](Instant now) {

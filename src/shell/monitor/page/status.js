@@ -109,7 +109,7 @@ const pollRegion = poller(askAboutRegion, (answer) => {
 });
 
 function showOwnGroup() {
-  region = { servers: [] };
+  region = { allocators: [], servers: [] };
   $("region").classList.remove("down");
   pollLists();
   choose({ group: ownGroup(), by: "name" });
