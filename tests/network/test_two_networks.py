@@ -85,6 +85,17 @@ class TwoNetworks(RouterTest):
         self.start()
         self.await_problem("the second control network fails between a0 and: s0")
 
+    def test_connections_leave_a_first_network_that_passes_only_short_packets_or_no_tcp(self):
+        self.start()
+        run(["nft", "table inet wall { chain in { type filter hook input priority 0; "
+             "iif first meta length > 1000 drop; }; }"], "router")
+        self.router.import_crowd(20)
+        self.await_problem("the first control network fails between a0 and: s0")
+        run("nft add rule inet wall in iif first meta l4proto tcp drop", "router")
+        with Flow(MEMBERS[0], CAP / 2) as flow:
+            eventually(lambda: flow.times)
+        self.expect_bill("egress", flow)
+
 
 if __name__ == "__main__":
     enter_own_namespaces()

@@ -26,6 +26,7 @@ constexpr Duration kConnectSpacing = 10ms;
 
 constexpr Duration kIdleAfter = 3s;
 constexpr Duration kStallRemembered = 10s;
+constexpr Duration kShunned = 2 * kStallRemembered;
 
 bool is_connected(const Fd& socket) {
   sockaddr_storage peer{};
@@ -52,8 +53,13 @@ StreamSender::~StreamSender() {
 }
 
 bool StreamSender::queue(NodeId to, const Endpoint& address, std::string payload,
-                         const std::optional<Endpoint>& former) {
-  Stream* const stream = stream_to(to, address, former);
+                         const std::optional<Endpoint>& spare) {
+  if (!spare) failures_.erase(to);
+  const auto failure = failures_.find(to);
+  const bool detours = failure != failures_.end() && failure->second.address == address &&
+                       local_now() < failure->second.shunned_until;
+  if (detours) failure->second.is_detoured = true;
+  Stream* const stream = stream_to(to, detours ? *spare : address, spare);
   if (stream == nullptr) return false;
   if (stream->queued_bytes > (queued_bytes_ > kTotalQueueBytes ? kShortQueueBytes : kPeerQueueBytes))
     return false;
@@ -66,6 +72,14 @@ bool StreamSender::queue(NodeId to, const Endpoint& address, std::string payload
     stream->unsealed.push_back(std::move(payload));
   }
   return true;
+}
+
+std::vector<NodeId> StreamSender::detoured(Instant now) const {
+  std::vector<NodeId> peers;
+  for (const auto& [to, failure] : failures_) {
+    if (failure.is_detoured && now < failure.shunned_until) peers.push_back(to);
+  }
+  return peers;
 }
 
 bool StreamSender::is_failing(NodeId to) const {
@@ -107,17 +121,21 @@ void StreamSender::drop_idle(Instant now) {
 }
 
 StreamSender::Stream* StreamSender::stream_to(NodeId to, const Endpoint& address,
-                                              const std::optional<Endpoint>& former) {
+                                              const std::optional<Endpoint>& spare) {
   if (const auto found = streams_.find(to); found != streams_.end()) {
     Stream& stream = found->second;
     if (!stream.established) stream.established = is_connected(stream.socket);
     const Duration patience = kConnectPatience + (stream.established ? kStallPatienceMs * 1ms : 0ms);
     const bool hopeful = stream.is_proven() || local_now() < stream.opened + patience;
     if (hopeful && stream.address == address && stream.caller.is_current()) return &stream;
-    if (stream.is_proven() && stream.address == former && stream.caller.is_current() &&
+    if (stream.is_proven() && stream.address == spare && stream.caller.is_current() &&
         (stream.queued_bytes > 0 || !has_delivered(stream.socket)))
       return &stream;
+    const bool has_failed = !hopeful && spare;
+    if (has_failed) note_failure(to, stream);
+    const bool was_at_address = stream.address == address;
     drop(to);
+    if (has_failed && was_at_address) return connect_to(to, *spare);
   }
   return connect_to(to, address);
 }
@@ -230,7 +248,12 @@ void StreamSender::write(NodeId to, Stream& stream) {
 void StreamSender::drop_after_error(NodeId to, const Stream& stream) {
   if (errno == ETIMEDOUT && stream.is_proven() && local_now() < stream.opened + kStallRemembered)
     stalls_until_[to] = local_now() + kStallRemembered;
+  if (errno == ETIMEDOUT || (!stream.is_proven() && is_failing(to))) note_failure(to, stream);
   drop(to);
+}
+
+void StreamSender::note_failure(NodeId to, const Stream& stream) {
+  failures_[to] = {stream.address, local_now() + kShunned};
 }
 
 void StreamSender::drop(NodeId to) {

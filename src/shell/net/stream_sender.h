@@ -28,9 +28,13 @@ class StreamSender {
   ~StreamSender();
 
   // Returns false if the payload was dropped at once. A connection to another address is dropped, but one to
-  // `former` only once all that it held has arrived.
+  // `spare` only once all that it held has arrived. The spare is also used for a while after TCP has failed
+  // at `address`, where datagrams may well pass.
   bool queue(NodeId to, const Endpoint& address, std::string payload,
-             const std::optional<Endpoint>& former = {});
+             const std::optional<Endpoint>& spare = {});
+
+  // The peers for which it does that now, in order.
+  [[nodiscard]] std::vector<NodeId> detoured(Instant now) const;
 
   // Whether no connection to it has come about for a while, or its peer ceases to acknowledge.
   [[nodiscard]] bool is_failing(NodeId to) const;
@@ -60,7 +64,7 @@ class StreamSender {
     [[nodiscard]] bool is_proven() const { return answer.size() == caller.answer_bytes(); }
   };
 
-  [[nodiscard]] Stream* stream_to(NodeId to, const Endpoint& address, const std::optional<Endpoint>& former);
+  [[nodiscard]] Stream* stream_to(NodeId to, const Endpoint& address, const std::optional<Endpoint>& spare);
   [[nodiscard]] Stream* connect_to(NodeId to, const Endpoint& address);
   void append(Stream& stream, std::string frame);
   void consume(Stream& stream, std::size_t bytes);
@@ -70,6 +74,7 @@ class StreamSender {
   void write(NodeId to, Stream& stream);
   void drop_idle(Instant now);
   void drop_after_error(NodeId to, const Stream& stream);
+  void note_failure(NodeId to, const Stream& stream);
   void drop(NodeId to);
 
   EventLoop& loop_;
@@ -79,6 +84,12 @@ class StreamSender {
   std::map<NodeId, Instant> last_attempts_;
   std::map<NodeId, Instant> unproven_since_;  // The first attempt since the last that succeeded.
   std::map<NodeId, Instant> stalls_until_;
+  struct Failure {
+    Endpoint address;
+    Instant shunned_until;
+    bool is_detoured = false;
+  };
+  std::map<NodeId, Failure> failures_;  // The last of each peer.
   std::vector<NodeId> unflushed_;
   Instant next_idle_at_ = kNever;  // No stream's is earlier.
   std::size_t queued_bytes_ = 0;

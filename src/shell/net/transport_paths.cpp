@@ -64,7 +64,7 @@ void Transport::probe_idle_ports(Instant now) {
 std::vector<NodeId> Transport::failing_paths(Instant now, std::size_t network) const {
   std::vector<NodeId> peers;
   std::ranges::set_union(paths_.failing(now, network),
-                         network == 1 ? idle_ports_.closed() : std::vector<NodeId>(),
+                         network == 1 ? idle_ports_.closed() : stream_sender_.detoured(now),
                          std::back_inserter(peers));
   return peers;
 }
