@@ -29,6 +29,7 @@ if(BUILD_TESTING)
   add_subdirectory(tests/fuzz)
   add_subdirectory(tests/upgrade)
   add_test(NAME promises COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/promises/test_doctored.py)
+  add_test(NAME ansible COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/ansible/test_ansible.py $<TARGET_FILE:tidegate>)
 
   # tidegate_network_test(SCRIPT [MANY_DEVICES] [PART class] [libraries...])
   #

@@ -20,7 +20,7 @@ install(TARGETS tidegate tidegate-check tidegate-rehearsal-server)
 install(PROGRAMS packaging/tidegate-bird packaging/tidegate-frr packaging/tidegate-demo packaging/tidegate-socket-limits TYPE BIN)
 install(DIRECTORY examples/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate PATTERN *.py EXCLUDE)
 install(PROGRAMS examples/send-vxlan.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
-install(DIRECTORY monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
+install(DIRECTORY ansible monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/tidegate)
 install(FILES ${made}/tidegate.1.gz DESTINATION ${CMAKE_INSTALL_MANDIR}/man1)
 install(FILES ${made}/tidegate.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME tidegate)
 install(FILES packaging/tidegate-server@.service packaging/tidegate-allocator@.service packaging/tidegate-barrier@.service

@@ -8,7 +8,7 @@ build_packages=(
   libsqlite3-dev libsqlitecpp-dev libssl-dev libxxhash-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev libvalijson-dev
 )
-test_packages=(bird2 chromium curl ethtool frr iperf3 iproute2 iputils-ping libdpdk-dev nftables openssl procps prometheus python3)
+test_packages=(ansible-core bird2 chromium curl ethtool frr iperf3 iproute2 iputils-ping libdpdk-dev nftables openssl procps prometheus python3)
 # Before release 22, clang-tidy spends most of its time on the system's headers.
 lint_packages=(clang-format-19 clang-tidy-22 cmark-gfm flake8 git shellcheck)
 
