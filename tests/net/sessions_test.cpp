@@ -58,6 +58,7 @@ TEST_F(Sealed, NothingCrossesInTheClear) {
 TEST_F(Sealed, ADatagramCountsOnceInWhateverOrderItComes) {
   ASSERT_TRUE(reaches(server, allocator));
   std::vector<std::string> datagrams;
+  datagrams.reserve(ReplayWindow::kLeastReach);
   for (std::uint32_t i = 0; i < ReplayWindow::kLeastReach; ++i)
     datagrams.push_back(seal(server, allocator, i % 9 == 0 ? reminder() : "number " + std::to_string(i)));
   std::ranges::shuffle(datagrams, std::mt19937(1));

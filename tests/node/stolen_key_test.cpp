@@ -48,7 +48,7 @@ class StolenKey : public SmallRegion {
     run(50ms);
   }
 
-  bool knows_acme(int server) { return s(server).server->limits(slot_of_acme) != GroupLimits{}; }
+  bool knows_acme(int server) { return s(server).server->limits(kSlotOfAcme) != GroupLimits{}; }
   std::uint64_t version_of(int server) { return s(server).server->status(now).applied_version; }
   LeaseState state_of(int server) { return s(server).server->status(now).lease_state; }
 
@@ -59,7 +59,7 @@ class StolenKey : public SmallRegion {
     a(0).allocator->submit(now, command, [](Instant, const auto&) {});
   }
 
-  static constexpr GroupId slot_of_acme = 1;
+  static constexpr GroupId kSlotOfAcme = 1;
 };
 
 TEST_F(StolenKey, HaltsNoNodeByALevelOrAnotherHistory) {
@@ -127,6 +127,10 @@ TEST_F(StolenKey, AnHonestPeerStillLendsItsTableInAnOutage) {
 }
 
 TEST_F(StolenKey, ARunningServerBorrowsWhatTwoPeersHaveAndCannotPassOnAsChanges) {
+  wire::Command policy;
+  policy.set_outage_policy(static_cast<std::uint32_t>(OutagePolicy::kEvenShares));
+  a(0).allocator->submit(now, policy, [](Instant, const auto&) {});
+  run(1s);
   filter = [](NodeId from, NodeId to, const wire::Envelope&) {
     return from != server_id(0) && to != server_id(0);
   };
@@ -137,11 +141,12 @@ TEST_F(StolenKey, ARunningServerBorrowsWhatTwoPeersHaveAndCannotPassOnAsChanges)
     run(3s);
   }
   ASSERT_LT(version_of(0), version_of(1));
-  kill(allocators);
-  filter = nullptr;
+  // It now hears the allocators too, which do not hear it.
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return from != server_id(0) || to.role == Role::kServer;
+  };
   run(4s);
   EXPECT_EQ(version_of(0), version_of(1));
-  EXPECT_EQ(state_of(0), LeaseState::kHeadless);
 }
 
 TEST_F(StolenKey, EachRemovalAndRevocationEndsAKeyOnEveryNode) {

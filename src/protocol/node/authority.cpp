@@ -41,6 +41,11 @@ bool may_tell_allocator(const wire::TelemetryMessage& message) {
          !answer.has_holding();
 }
 
+// A reminder does not count, as it also comes from an allocator that cannot hear this server.
+bool serves(const wire::Envelope& message) {
+  return message.led() && (message.lease().has_answer() || message.has_feed());
+}
+
 // A batch without deltas is an offer of the table.
 bool lends(NodeId from, const wire::FeedMessage& feed) {
   return from.role == Role::kServer &&
@@ -71,9 +76,11 @@ bool may_say(NodeId from, NodeId to, const wire::Envelope& message) {
 }
 
 bool BorrowingRule::refuses(Instant now, NodeId from, const wire::Envelope& message) {
-  if (message.led()) served_at_ = now;
+  if (serves(message)) served_at_ = now;
   return lends(from, message.feed()) && now < served_at_ + kAllocatorsGoFirst;
 }
+
+bool BorrowingRule::is_due(const wire::Envelope& message) const { return has_borrowed_ && serves(message); }
 
 bool BorrowingRule::declines(Instant now, NodeId from, const wire::Envelope& message,
                              const Standing& standing) {

@@ -34,6 +34,9 @@ class BorrowingRule {
   [[nodiscard]] bool declines(Instant now, NodeId from, const wire::Envelope& message,
                               const Standing& standing);
 
+  // Whether the message ends a borrowed table.
+  [[nodiscard]] bool is_due(const wire::Envelope& message) const;
+
   [[nodiscard]] bool has_borrowed() const { return has_borrowed_; }
   void note_given_up() { has_borrowed_ = false; }
 

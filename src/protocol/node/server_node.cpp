@@ -42,7 +42,7 @@ bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message)
   const absl::Status level = check_level_known("the region", message.level());
   if (from.role == Role::kAllocator) parts_->too_old.Update(level);
   if (!level.ok() || !parts_->too_old.ok()) return false;
-  if (message.led() && parts_->borrowing.has_borrowed()) parts_->start_over(now);
+  if (parts_->borrowing.is_due(message)) parts_->start_over(now);
   parts_->witness.set_region(parts_->filter.region());
   return true;
 }

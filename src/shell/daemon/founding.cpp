@@ -40,7 +40,7 @@ absl::StatusOr<std::vector<fs::path>> prepare_founding(const RegionFile& file, N
 
 absl::StatusOr<fs::path> write_server_keys(const RegionFile& file) {
   TIDEGATE_ASSIGN(const Keyring keys, Keyring::load(file.key_file));
-  const fs::path folder = file.key_file.parent_path() / "server-keys";
+  fs::path folder = file.key_file.parent_path() / "server-keys";
   TIDEGATE_TRY(make_private_directory(folder));
   for (const RegionFile::Server& server : file.servers) {
     TIDEGATE_ASSIGN(const std::string text, keys.issue({server.id}));

@@ -59,7 +59,7 @@ absl::StatusOr<CertificateLife> CertificateLife::load(const std::string& certifi
   TIDEGATE_ASSIGN(const Certificate context, load_certificate(certificate_file, key_file));
   CertificateLife first = life_of(SSL_CTX_get0_certificate(context->native_handle()));
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context->native_handle(), &chain);
+  SSL_CTX_get0_chain_certs(context->native_handle(), static_cast<void*>(&chain));
   for (int i = 0; i < sk_X509_num(chain); ++i)
     first = std::ranges::min(first, life_of(sk_X509_value(chain, i)), {}, &CertificateLife::until);
   return first;

@@ -21,7 +21,8 @@ Nonce nonce_of(std::uint64_t number) {
 const unsigned char* as_bytes(const char* text) { return reinterpret_cast<const unsigned char*>(text); }
 
 struct SigningPair {
-  static_assert(sizeof(Secret) == crypto_sign_SEEDBYTES && sizeof(Secret) == crypto_sign_PUBLICKEYBYTES);
+  static_assert(sizeof(Secret) == crypto_sign_SEEDBYTES);
+  static_assert(sizeof(Secret) == crypto_sign_PUBLICKEYBYTES);
 
   explicit SigningPair(const Secret& seed) {
     crypto_sign_seed_keypair(public_key.data(), secret_key.data(), seed.data());

@@ -140,8 +140,9 @@ Opened PeerSessions::open_message(Instant now, const Credentials& own, std::stri
     return open_under(session.keys.receiving, session.lanes[kind == SealedKind::kSlice ? 1 : 0].received,
                       kind, bytes.substr(kBodyAt), room);
   };
-  for (auto session = sessions_.rbegin(); session != sessions_.rend(); ++session) {
-    if (const std::optional<Verdict> verdict = open_in(*session)) return {*verdict, {peer_, room}};
+  for (std::size_t newer = 0; newer < sessions_.size(); ++newer) {
+    if (const std::optional<Verdict> verdict = open_in(sessions_[sessions_.size() - 1 - newer]))
+      return {*verdict, {peer_, room}};
   }
   for (auto offer = offered_.begin(); offer != offered_.end(); ++offer) {
     if (!open_in(*offer)) continue;

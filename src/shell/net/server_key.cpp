@@ -19,7 +19,7 @@ constexpr std::size_t kTicketsAt = 3 * sizeof(Secret);
 
 std::string name_of(Identity identity) { return name_bytes(identity.node) + big_endian(identity.serial); }
 
-std::size_t tickets_of(Identity server) { return server.serial == 0 ? server.node.index : kMaxNodeIndex; }
+std::uint16_t tickets_of(Identity server) { return server.serial == 0 ? server.node.index : kMaxNodeIndex; }
 
 // It catches a key that was cut or mistyped.
 std::string checksum(Identity server, std::string_view secrets) {
