@@ -390,9 +390,12 @@ std::optional<NodeId> Transport::take_datagram(std::string_view bytes, Instant n
   // Anybody can claim a name, so this goes by the address too, and only while that node is otherwise silent.
   if (opened.verdict == Opened::Verdict::kRefused && opened.answers.empty() && origin.source != nullptr &&
       bytes.size() >= kFrameOverhead) {
-    const NodeId claimed = FrameHeader::read(bytes).sender;
+    const auto [version, claimed] = FrameHeader::read(bytes);
+    const bool needs_no_session =
+        version != kSealedVersion || static_cast<SealedKind>(bytes[kHeaderBytes]) == SealedKind::kHello;
     const std::optional<Routes::Route> route = routes_.find(now, claimed);
-    if (route && route->address == *origin.source && routes_.heard_for(now, claimed) == 0s)
+    if (needs_no_session && route && route->address == *origin.source &&
+        routes_.heard_for(now, claimed) == 0s)
       versions_.note_wrong_key(now, claimed);
   }
   return is_taken ? std::optional(opened.frame.sender) : std::nullopt;
