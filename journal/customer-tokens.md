@@ -19,7 +19,7 @@ other customers, and all callers shared one rate limit.
 - **Sentences are made without the names,** rather than cleaned afterwards: `explain` forgets its servers and other groups before
   it writes a summary. Lists of servers are then emptied wherever they stand, so the commands and the page need no second format.
   Errors from 429 up get a fixed text, as some name a server.
-- **A repeat gets the same secret,** since it is derived from the caller's token and the call's key. Otherwise a lost answer would
+- **A repeat gets the same secret,** since it is derived from the caller's token and a salt that is kept with the call's result. Otherwise a lost answer would
   leave a token that nobody has.
 
 ## Turns

@@ -173,6 +173,24 @@ TEST_F(CustomerTest, ItExpiresDiesWithItsGroupAndANamesakeSeesNothingOfTheFirst)
     EXPECT_THAT(answered(target).body, Not(HasSubstr(first.at("serial").dump())));
 }
 
+TEST_F(CustomerTest, AKeyThatTheRegionDoesNotKnowGivesANewSecret) {
+  const http::Fields headers = {{"idempotency-key", "portal"}};
+  const json first = call("POST", "/v1/groups/acme/tokens", "", headers).json;
+  const std::string operators = cluster->manifest().token;
+  start_another_region();
+  // It takes the first region's operator too, so all is as if that had forgotten the key.
+  EXPECT_EQ(run("for f in $(find another -name tokens); do echo first write " + operators + " >> $f; done")
+                .exit_code,
+            0);
+  call("PUT", "/v1/groups/acme", R"({"ingress_cap": "1Gbps", "egress_cap": "1Gbps"})");
+  http::Fields again = headers;
+  again["authorization"] = "Bearer " + operators;
+  Answer second;
+  EXPECT_TRUE(
+      eventually([&] { return (second = call("POST", "/v1/groups/acme/tokens", "", again)).status == 200; }));
+  EXPECT_NE(second.json["token"], first.at("token"));
+}
+
 TEST_F(CustomerTest, TheCommandsWorkWithIt) {
   answered("/v1/usage/acme");
   const std::string as = " --token-file token --endpoint " + cluster->manifest().allocators.at(0).admin;

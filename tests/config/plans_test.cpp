@@ -206,6 +206,23 @@ TEST_F(Quotas, OnlyANewCountBindsAGroupOfAPool) {
   EXPECT_THAT(run(top_up(1)).message(), HasSubstr("none of its own"));
 }
 
+TEST_F(Quotas, ACountFromBeforeAnotherGroupOfThePoolBoughtMoreIsVoid) {
+  wire::GroupChange other = sell(1'000, "shared");
+  other.set_name("other");
+  run(batch({sell(1'000, "shared"), put("other", "10.1.0.0/24"), other}));
+  wire::GroupChange late = count(5'000);
+  late.mutable_passing()->mutable_counted()->set_pool("shared");
+  late.set_if_version(machine->version());
+  other.mutable_patch()->set_quota(1'000'000);
+  run(other);
+  EXPECT_TRUE(run(late).unchanged());
+
+  late.set_if_version(machine->version());
+  run(patch("other", {.add = "10.2.0.1"}));  // Or a busy writer could put a quota off for good.
+  run(late);
+  EXPECT_EQ(in_force(), both(10));
+}
+
 TEST_F(Quotas, CapOnlyWhatTheyCountAndMinimumsGiveWay) {
   wire::GroupChange change = named("acme");
   write_edit(PlanEdit{.quota_direction = QuotaDirection::kEgress}, *change.mutable_patch());

@@ -48,6 +48,7 @@ std::vector<telemetry::Key> keys_of(const QuotaCounts::Serials& serials) {
 
 void QuotaWatch::watch(const Look& seen, telemetry::Hub& hub) {
   if (seen.view) counts_.follow(seen.view->groups);
+  if (seen.view) version_ = seen.view->version;
   if (!hub.clock().can_be_read()) return;
   counts_.set_time(hub.clock().second_at(seen.at));
   counts_.read_book(hub);
@@ -125,6 +126,7 @@ void QuotaWatch::submit_due(Instant now, telemetry::Hub& hub) {
     wire::GroupChange& change = *command.mutable_groups()->add_changes();
     change.set_name(counts_.members().at(due.key()).group->name);
     change.set_serial(due.key());
+    if (!due.mapped().pool().empty()) change.set_if_version(version_);  // See config/state/stale_counts.h.
     *change.mutable_passing()->mutable_counted() = std::move(due.mapped());
     submitted_.push_back(due.key());
   }

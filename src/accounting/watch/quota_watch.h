@@ -42,6 +42,7 @@ class QuotaWatch {
 
   Observer::Submit submit_;
   QuotaCounts counts_;
+  ConfigVersion version_ = 0;  // Of their groups.
   QuotaCounts::Serials near_;  // They could reach a mark before the book shows it.
   absl::btree_map<telemetry::Serial, wire::QuotaMonth> due_;
   Instant due_since_ = kNever;

@@ -18,6 +18,7 @@
 #include "consensus/snapshots/backup.h"
 #include "csv/groups_file.h"
 #include "node/allocator_node.h"
+#include "wire/features.h"
 #include "wire/image.pb.h"
 
 namespace tidegate::admin {
@@ -250,6 +251,10 @@ class Loader {
           fmt::format("backup: it is at level {}, and the region at {}; finish the upgrade first", load.level,
                       view.region.level));
     }
+    const auto has_quota = [](const ImportRow& row) { return row.spec.over_quota() != 0; };
+    if (!has(view.region.level, kPassingStates) && std::ranges::any_of(load.rows, has_quota))
+      return absl::AbortedError(
+          fmt::format("quotas need level {}; finish the upgrade first", kPassingStates.since));
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
     const bool readable = load.problems.empty();
     if (load.counts && load.first_serial != view.first_serial) carry_counts(*load.counts, load.rows);

@@ -16,6 +16,7 @@
 #include "config/state/members.h"
 #include "config/state/minimums.h"
 #include "config/state/network_hint.h"
+#include "net/secrets.h"
 #include "node/allocator_node.h"
 
 namespace tidegate::admin {
@@ -41,10 +42,9 @@ absl::StatusOr<std::string> name_in(const Request& request) {
   return name;
 }
 
-// Saves `change` to the group that the request names, under the request's precondition. The time of a boost
+// Makes `change` to the group that the request names, under the request's precondition. The time of a boost
 // or a token counts from the request.
-absl::Status save_change(const NodeLink& link, const Request& request, wire::GroupChange change,
-                         const Reply& reply) {
+absl::StatusOr<wire::Command> command_of(const Request& request, wire::GroupChange change) {
   TIDEGATE_ASSIGN(*change.mutable_name(), name_in(request));
   TIDEGATE_ASSIGN(const auto if_version, precondition_of(request));
   if (if_version) change.set_if_version(*if_version);
@@ -56,6 +56,12 @@ absl::Status save_change(const NodeLink& link, const Request& request, wire::Gro
   if (const std::int64_t life = change.passing().add_token().until_unix_ms(); life != 0)
     change.mutable_passing()->mutable_add_token()->set_until_unix_ms(command.unix_ms() + life);
   *command.mutable_groups()->add_changes() = std::move(change);
+  return command;
+}
+
+absl::Status save_change(const NodeLink& link, const Request& request, wire::GroupChange change,
+                         const Reply& reply) {
+  TIDEGATE_ASSIGN(wire::Command command, command_of(request, std::move(change)));
   save(link, std::move(command), reply);
   return absl::OkStatus();
 }
@@ -125,20 +131,25 @@ absl::Status set_suspended(const NodeLink& link, const Request& request, const R
 absl::Status add_token(const NodeLink& link, const Request& request, const Reply& reply) {
   TIDEGATE_ASSIGN(const Json body, parse_json_object(check_no_body(request).ok() ? "{}" : request.body));
   TIDEGATE_ASSIGN(const std::chrono::seconds life, token_life_from_json(body));
-  TIDEGATE_ASSIGN(const wire::Command stamp, command_for(request, Conditions::kHonoured));
-  const std::string secret =
-      group_secret_for(request, request.path_parameters.at("name"), stamp.idempotency_key());
+  const std::string salt = random_secret();
   wire::GroupChange change;
   wire::GroupToken& token = *change.mutable_passing()->mutable_add_token();
-  token.set_digest(digest_of_secret(secret));
+  token.set_digest(digest_of_secret(group_secret_for(request, salt)));
   token.set_until_unix_ms(life / 1ms);
-  const Json made{{"token", secret}, {"id", id_of(token)}};
-  return save_change(link, request, std::move(change), [made, reply](http::Response response) {
-    if (response.status != 200) return reply(std::move(response));
-    Json answer = Json::parse(response.body);
-    answer.update(made);
-    reply(json_response(answer));
+  TIDEGATE_ASSIGN(wire::Command command, command_of(request, std::move(change)));
+  command.set_answer(salt);
+  link.submit(std::move(command), [request, reply](const absl::StatusOr<wire::CommandResult>& result) {
+    if (const absl::Status outcome = outcome_of(result); !outcome.ok())
+      return reply(http::error_response(outcome));
+    const std::string secret = group_secret_for(request, result->answer());
+    wire::GroupToken saved;
+    saved.set_digest(digest_of_secret(secret));
+    reply(json_response({{"token", secret},
+                         {"id", id_of(saved)},
+                         {"version", result->version()},
+                         {"replayed", result->replayed()}}));
   });
+  return absl::OkStatus();
 }
 
 absl::Status revoke_tokens(const NodeLink& link, const Request& request, const Reply& reply) {

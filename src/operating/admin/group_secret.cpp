@@ -7,7 +7,6 @@
 #include <algorithm>
 
 #include "http/server.h"
-#include "net/secrets.h"
 
 namespace tidegate::admin {
 namespace {
@@ -16,11 +15,10 @@ constexpr std::size_t kSecretBytes = 24;
 
 }  // namespace
 
-std::string group_secret_for(const http::Request& request, const std::string& group, const std::string& key) {
-  const std::string seed =
-      key.empty() ? random_secret()
-                  : fmt::format("group token\n{}\n{}", key, http::bearer_token(request).value_or(""));
-  return fmt::format("{}{}_{}", kGroupSecretPrefix, absl::BytesToHexString(digest_of_secret(seed)), group);
+std::string group_secret_for(const http::Request& request, const std::string& salt) {
+  const std::string seed = fmt::format("group token\n{}\n{}", salt, http::bearer_token(request).value_or(""));
+  return fmt::format("{}{}_{}", kGroupSecretPrefix, absl::BytesToHexString(digest_of_secret(seed)),
+                     request.path_parameters.at("name"));
 }
 
 std::string digest_of_secret(std::string_view secret) {

@@ -12,10 +12,9 @@ namespace tidegate::admin {
 
 inline constexpr std::string_view kGroupSecretPrefix = "tgc_";
 
-// The region keeps no secret. So that a repeat of the call gets the same one from any replica, it is derived
-// from the caller's own secret and the call's key, if there is one.
-[[nodiscard]] std::string group_secret_for(const http::Request& request, const std::string& group,
-                                           const std::string& key);
+// The region keeps no secret, only its random `salt` with the call's result. From that and the caller's own
+// secret, a repeat of the call gets the same one on any replica.
+[[nodiscard]] std::string group_secret_for(const http::Request& request, const std::string& salt);
 
 [[nodiscard]] std::string digest_of_secret(std::string_view secret);
 [[nodiscard]] std::string_view group_in_secret(std::string_view secret);

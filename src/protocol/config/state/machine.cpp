@@ -9,6 +9,7 @@
 #include "base/status.h"
 #include "config/events/change_events.h"
 #include "config/state/mapped_members.h"
+#include "config/state/stale_counts.h"
 #include "config/state/state.h"
 #include "wire/levels.h"
 #include "wire/schema.h"
@@ -83,6 +84,7 @@ ChangePlanner planner_for(const ConfigState& state) {
 // All the work that grows with the command, freeing it included.
 void plan_command(const ConfigState& state, PlannedCommand& planned) {
   wire::Command& command = planned.command;
+  drop_stale_counts(state.events, command);
   planned.plan = planner_for(state).plan(command);
   if (uses_key(command) && !command.key_names_call()) planned.fingerprint = fingerprint(command);
   if (state.fleet.region.level == kFirstLevel) return;  // ImportDoubts may have to spell the groups out.
