@@ -277,6 +277,15 @@ void add_run(CLI::App& sim) {
                   "An allocator's network carries only so many a second, each way")
       ->check(CLI::Range(1000, 100'000'000));
   add_slowdown(command, "allocator", arguments->conditions.allocator_code);
+  command
+      .add_flag_callback(
+          "--allocator-costs",
+          [arguments] {
+            arguments->conditions.allocator_code = {
+                .step = 1us, .message = kMessageTime, .slice_byte = 100ns};
+          },
+          "Charge the allocators fixed times for their work, so that runs repeat exactly")
+      ->excludes("--allocator-slowdown");
   add_slowdown(command, "server", arguments->conditions.server_code);
   add_workers(command, arguments->conditions.workers);
   add_shards(command, arguments->conditions.shards);

@@ -26,6 +26,10 @@ ordered_json traffic_json(const Outcome& outcome, double seconds) {
   ordered_json json;
   json["messages_per_second"]["all"] = rate(std::reduce(total.messages.begin(), total.messages.end()));
   json["bytes_per_second"]["all"] = rate(std::reduce(total.bytes.begin(), total.bytes.end()));
+  std::uint64_t most = 0;
+  for (const Costs& costs : outcome.allocators)
+    most = std::max(most, std::reduce(costs.messages.begin(), costs.messages.end()));
+  json["messages_per_second"]["from_busiest_allocator"] = rate(most);
   for (std::size_t kind = 0; kind < kMessageKinds.size(); ++kind) {
     if (total.messages[kind] == 0) continue;
     json["messages_per_second"][std::string(kMessageKinds[kind])] = rate(total.messages[kind]);

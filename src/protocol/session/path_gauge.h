@@ -40,6 +40,11 @@ class PathGauge {
   void choose_copies(Instant now, bool may_copy);
   [[nodiscard]] std::uint32_t copies() const { return copies_; }
 
+  void set_concentrator(Concentrator concentrator) { count_->set_concentrator(concentrator); }
+  [[nodiscard]] Concentrator concentrator() const { return count_->concentrator(); }
+
+  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }  // See CrowdGauge.
+
   // Call it once for each datagram, copies included.
   void label(Instant now, wire::SliceBundle& bundle);
 
@@ -101,6 +106,7 @@ class PathGauge {
   std::shared_ptr<DatagramCount> count_;
   std::uint32_t others_lost_ = 0;
   std::uint32_t copies_ = 1;
+  bool is_crowded_ = false;
 };
 
 }  // namespace tidegate
