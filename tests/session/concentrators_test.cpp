@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "session/crowd_gauge.h"
 #include "wire/joiner.h"
 
 namespace tidegate {
@@ -24,13 +23,13 @@ Region region_of(std::uint16_t servers, Level level = kThirdLevel) {
 }
 
 TEST(Cells, ASmallRegionAndOneThatIsNotUpgradedHaveNone) {
-  EXPECT_THAT(cell_of(region_of(228), server_id(5)), IsEmpty());
+  EXPECT_THAT(cell_of(region_of(767), server_id(5)), IsEmpty());
   EXPECT_THAT(cell_of(region_of(1000, kSecondLevel), server_id(5)), IsEmpty());
   EXPECT_THAT(cell_of(region_of(1000), server_id(1000)), IsEmpty());
 }
 
 TEST(Cells, MembersAgreeAndShareAZone) {
-  const Region region = region_of(360);
+  const Region region = region_of(780);
   std::set<std::vector<Concentrator>> cells;
   for (const RosterEntry& server : region.servers) {
     const std::vector<Concentrator> cell = cell_of(region, server.id);
@@ -43,8 +42,7 @@ TEST(Cells, MembersAgreeAndShareAZone) {
 
 struct Chooser : ConcentratorChoice {
   Chooser() {
-    set_cell(cell_of(region_of(360), server_id(0)), server_id(0), allocator_id(0));
-    note_answer(kAnyConcentrator);
+    set_cell(cell_of(region_of(780), server_id(0)), server_id(0), allocator_id(0));
     ways = probes(kStart - 1min);
   }
 
@@ -67,7 +65,7 @@ TEST(ConcentratorChoice, TakesTheFirstCandidateThatKeepsUp) {
   choice.note_probe(kStart + 4ms, choice.ways[1], kStart);
   choice.note_probe(kStart + 30ms, choice.ways[0], kStart);
   EXPECT_EQ(choice.get(kStart + 30ms), choice.ways[1]);
-  EXPECT_TRUE(choice.could_be_better());
+  EXPECT_TRUE(choice.could_be_better(kStart + 2s, 4ms));
 }
 
 TEST(ConcentratorChoice, KeepsItsWayToAnAllocatorThatHasStalled) {
@@ -84,30 +82,11 @@ TEST(ConcentratorChoice, FollowsAnAllocatorThatHasLeftTheWay) {
   Chooser choice;
   choice.note_probe(kStart + 3ms, choice.ways[0], kStart);
   ASSERT_EQ(choice.get(kStart + 3ms), choice.ways[0]);
-  choice.note_answer(kAnyConcentrator);  // It was on its way.
+  choice.note_answer(kDirect);  // It was on its way.
   choice.note_answer(choice.ways[0]);
   EXPECT_EQ(choice.get(kStart + 1s), choice.ways[0]);
-  choice.note_answer(kAnyConcentrator);
-  EXPECT_EQ(choice.get(kStart + 1s), kDirect);
-}
-
-TEST(ConcentratorChoice, UsesNoneOnceTheAllocatorIsNotCrowded) {
-  Chooser choice;
-  choice.note_probe(kStart + 3ms, choice.ways[0], kStart);
   choice.note_answer(kDirect);
   EXPECT_EQ(choice.get(kStart + 1s), kDirect);
-  EXPECT_THAT(choice.probes(kStart + 1s), IsEmpty());
-}
-
-TEST(CrowdGauge, FollowsTheRateOfDatagrams) {
-  CrowdGauge crowd;
-  Instant now = kStart;
-  for (; now < kStart + 1s; now += 30us) crowd.count(now);
-  EXPECT_FALSE(crowd.is_crowded(now));
-  for (; now < kStart + 1100ms; now += 20us) crowd.count(now);
-  for (; now < kStart + 3s; now += 30us) crowd.count(now);
-  EXPECT_TRUE(crowd.is_crowded(now));
-  EXPECT_FALSE(crowd.is_crowded(now + 1s));
 }
 
 TEST(ConcentratorChoice, RacesEverLessOftenAndDirectlyOnlyAfterAWhile) {
@@ -185,7 +164,7 @@ TEST(Joiner, SpacesDatagramsOutUnlessTheyAreFull) {
 TEST(Joiner, LeavesAloneWhatNamesNoConcentratorOrIsFull) {
   JoiningNode server(server_id(3));
   EXPECT_FALSE(server.carry(kStart, allocator_id(0), "short", kDirect));
-  EXPECT_FALSE(server.carry(kStart, allocator_id(0), "short", kAnyConcentrator));
+  EXPECT_FALSE(server.carry(kStart, allocator_id(0), "short", kMaxNodeIndex + 1));
   EXPECT_FALSE(server.carry(kStart, allocator_id(0), std::string(1400, 'x')));
   EXPECT_EQ(server.joiner.next_deadline(), kNever);
 }

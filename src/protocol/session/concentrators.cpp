@@ -10,6 +10,8 @@ namespace {
 
 // Each sends an allocator a datagram every Joiner::kGap, which is about as many as the heartbeats of 1,000.
 constexpr std::size_t kCells = 12;
+// A smaller one has too few datagrams to join, for what the extra hop costs.
+constexpr std::size_t kSmallestCell = 64;
 constexpr std::size_t kCandidates = 3;
 
 // A concentrator may add this much to the quickest way's round trip.
@@ -21,7 +23,7 @@ constexpr Duration kLongestPause = 1s;
 }  // namespace
 
 std::vector<Concentrator> cell_of(const Region& region, NodeId self) {
-  if (!FrameGap::is_spaced(frame_gap_of(region)) || !has(region.level, kConcentrators)) return {};
+  if (region.servers.size() < kCells * kSmallestCell || !has(region.level, kConcentrators)) return {};
   std::vector<const RosterEntry*> order;
   for (const RosterEntry& server : region.servers) order.push_back(&server);
   std::ranges::stable_sort(order, {}, &RosterEntry::zone);
@@ -37,7 +39,7 @@ std::vector<Concentrator> cell_of(const Region& region, NodeId self) {
 // Each allocator has its own, and they lie apart, as neighbours may share a rack or a host.
 void ConcentratorChoice::set_cell(std::span<const Concentrator> cell, NodeId self, NodeId allocator) {
   ways_.clear();
-  if (cell.empty()) return note_answer(kDirect);
+  if (cell.empty()) return give_up();
   for (std::size_t rank = 0; rank < kCandidates; ++rank) {
     const std::size_t part = (rank + allocator.index) % kCandidates;
     ways_.push_back(cell[(cell.size() * part / kCandidates + 1 + allocator.index) % cell.size()]);
@@ -46,8 +48,14 @@ void ConcentratorChoice::set_cell(std::span<const Concentrator> cell, NodeId sel
   stretch_ = 1 + static_cast<double>(self.index % cell.size()) / static_cast<double>(cell.size());
 }
 
+bool ConcentratorChoice::could_be_better(Instant now, Duration round_trip) const {
+  if (ways_.empty()) return false;
+  const bool is_second_best = chosen_ != ways_.front() || round_trip > FrameGap::kQuickRoundTrip;
+  return chosen_ == kDirect || (is_second_best && now >= next_race_ + kLongestPause);
+}
+
 void ConcentratorChoice::race(Instant now, const FrameGap& gap, absl::FunctionRef<void(Concentrator)> probe) {
-  if (now < next_race_ || !is_wanted_) return;
+  if (now < next_race_ || ways_.empty()) return;
   const bool follows = next_race_ > now - 2 * pause_;
   pause_ = std::max(follows ? std::min(2 * pause_, kLongestPause) : kShortestPause, gap.get());
   next_race_ = now + from_seconds(to_seconds(pause_) * stretch_);
@@ -72,14 +80,13 @@ void ConcentratorChoice::note_probe(Instant now, Concentrator through, Instant s
 Concentrator ConcentratorChoice::get(Instant now) {
   if (now >= result_at_) {
     result_at_ = kNever;
-    if (is_wanted_) choose(leader_);
+    if (!ways_.empty()) choose(leader_);
   }
   return chosen_;
 }
 
 void ConcentratorChoice::note_answer(Concentrator through) {
-  is_wanted_ = through != kDirect && !ways_.empty();
-  if (!is_wanted_ || (through == kAnyConcentrator && is_mutual_)) give_up();
+  if (through == kDirect && is_mutual_) give_up();
   is_mutual_ |= through != kDirect && through == chosen_;
 }
 

@@ -15,11 +15,8 @@ namespace tidegate {
 using Concentrator = std::uint32_t;
 inline constexpr Concentrator kDirect = 0;
 
-// From an allocator: the datagram has come directly, but the server should find a concentrator.
-inline constexpr Concentrator kAnyConcentrator = kMaxNodeIndex + 1;
-
 // The servers that share their concentrators with `self`: a twelfth of the roster, and neighbours by zone and
-// number. Empty in a region that uses none.
+// number. Empty in a region that is too small to need any.
 [[nodiscard]] std::vector<Concentrator> cell_of(const Region& region, NodeId self);
 
 // A server's choice of the way to one allocator. The whole cell has the same few candidates in the same
@@ -35,7 +32,9 @@ class ConcentratorChoice {
   // Takes up the result of a race that is over by now.
   [[nodiscard]] Concentrator get(Instant now);
   [[nodiscard]] Instant result_at() const { return result_at_; }
-  [[nodiscard]] bool could_be_better() const { return is_wanted_ && chosen_ != ways_.front(); }
+
+  // Whether to race though answers come. Unless the way is direct, that can wait.
+  [[nodiscard]] bool could_be_better(Instant now, Duration round_trip) const;
 
   // Does nothing before next_race(). The whole fleet may race at once, so a probe goes directly only when the
   // doubt has lasted for the longest gap.
@@ -43,8 +42,7 @@ class ConcentratorChoice {
   [[nodiscard]] Instant next_race() const { return next_race_; }
   void note_probe(Instant now, Concentrator through, Instant sent);
 
-  // The allocator's frames have come that way. It goes direct when it gets no answer through a concentrator,
-  // and when it needs none.
+  // The allocator's frames have come that way. It goes direct when it gets no answer through a concentrator.
   void note_answer(Concentrator through);
 
   void give_up() { choose(kDirect); }
@@ -54,7 +52,6 @@ class ConcentratorChoice {
 
   std::vector<Concentrator> ways_;  // The best first, and kDirect last.
   Concentrator chosen_ = kDirect;
-  bool is_wanted_ = false;  // Never without `ways_`.
   bool is_mutual_ = false;  // The allocator has used it too.
 
   Instant next_race_ = kLongAgo;

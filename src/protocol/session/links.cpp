@@ -37,15 +37,14 @@ void Link::note_answer(Instant now) {
 
 Instant Link::doubt_at(const OrderedStream& stream) const {
   if (stream.sent_ == 0 || stream.outgoing_.front().way == kDirect) return kNever;
-  return stream.outgoing_.front().last_sent + path_.slow_round_trip() +
+  return stream.outgoing_.front().last_sent + std::max(path_.slow_round_trip(), path_.last_round_trip()) +
          std::max(tuning::kAcknowledgementDelay, whole_gap()) + tuning::kAcknowledgementDelay / 2;
 }
 
 void Link::choose_way(Instant now) {
   const Concentrator chosen = choice_.get(now);
   set_way(now, route_ == other_ ? chosen : kDirect);
-  bool has_doubt =
-      choice_.could_be_better() || (is_joined_ && path_.round_trip() > FrameGap::kQuickRoundTrip);
+  bool has_doubt = choice_.could_be_better(now, path_.round_trip());
   for (OrderedStream* const stream : busy_) has_doubt |= now >= doubt_at(*stream) && !stream->reroute(now);
   if (!has_doubt || route_ != other_) return;
   choice_.race(now, gap_, [&](Concentrator through) {
@@ -148,11 +147,6 @@ std::uint32_t Link::gather(Instant now, Instant leave_by) {
   for (const OrderedStream* const stream : busy_) prefetch_object(*stream);
   for (const OrderedStream* const stream : busy_) {
     if (stream->due_ != kNever) stream->prefetch_batches();
-  }
-  if (is_spaced() && links_.crowd_ != nullptr) {
-    const bool is_crowded = links_.crowd_->is_crowded(now);
-    path_.set_crowded(is_crowded);
-    if (!is_crowded) set_way(now, kDirect);
   }
   std::uint32_t least_copies = 1;
   const OrderedStream* const first = *std::ranges::min_element(busy_, {}, [&](const OrderedStream* stream) {

@@ -12,7 +12,6 @@
 #include "session/backlog_gauge.h"
 #include "session/bundler.h"
 #include "session/concentrators.h"
-#include "session/crowd_gauge.h"
 #include "session/frame_gap.h"
 #include "session/joint_sender.h"
 #include "session/path_gauge.h"
@@ -127,8 +126,6 @@ class Links {
   // For a new stream. If the link has no other, it forgets its path, and starts from this `round_trip`.
   [[nodiscard]] Link& open(NodeId other, Duration round_trip, Duration longest_gap = {});
 
-  void watch(const CrowdGauge& crowd) { crowd_ = &crowd; }  // On an allocator.
-
   // On a server. See ConcentratorChoice.
   void set_cell(std::vector<Concentrator> cell);
   void note_probe(Instant now, const wire::SliceBundle& probe);
@@ -158,7 +155,6 @@ class Links {
   Outbox& outbox_;
   Bundler bundler_;
   std::vector<Concentrator> cell_;
-  const CrowdGauge* crowd_ = nullptr;
   JointSender* joint_ = nullptr;
   bool sends_jointly_ = false;
   std::uint64_t round_ = 1;  // Each flush() ends one.

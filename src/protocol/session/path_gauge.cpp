@@ -55,8 +55,7 @@ void PathGauge::label(Instant now, wire::SliceBundle& bundle) {
   if (heard_) bundle.set_echo(heard_->reading(now));
   bundle.set_lost(lost(now));
   bundle.set_number(count_->next_number());
-  const Concentrator way = concentrator();
-  bundle.set_concentrator(way == kDirect && is_crowded_ ? kAnyConcentrator : way);
+  bundle.set_concentrator(concentrator());
   if (clear_round_trip_) bundle.set_more_copies(copies_ - 1);
 }
 

@@ -43,8 +43,6 @@ class PathGauge {
   void set_concentrator(Concentrator concentrator) { count_->set_concentrator(concentrator); }
   [[nodiscard]] Concentrator concentrator() const { return count_->concentrator(); }
 
-  void set_crowded(bool is_crowded) { is_crowded_ = is_crowded; }  // See CrowdGauge.
-
   // Call it once for each datagram, copies included.
   void label(Instant now, wire::SliceBundle& bundle);
 
@@ -106,7 +104,6 @@ class PathGauge {
   std::shared_ptr<DatagramCount> count_;
   std::uint32_t others_lost_ = 0;
   std::uint32_t copies_ = 1;
-  bool is_crowded_ = false;
 };
 
 }  // namespace tidegate

@@ -7,7 +7,6 @@ namespace tidegate {
 SliceThread::SliceThread(NodeId self, SliceThreadId id, std::deque<ShardKeeper>& shards, Outbox& outbox,
                          ThreadExchange* exchange)
     : self_(self), id_(id), shards_(shards), outbox_(outbox), exchange_(exchange), links_(self, outbox) {
-  links_.watch(crowd_);
   if (exchange == nullptr) return;
   joint_ = std::make_unique<JointSender>(self, id, exchange->datagrams, outbox);
   // While the receiving thread has shards it has them all, and nobody to wait for.
@@ -32,7 +31,6 @@ void SliceThread::receive(Instant now, NodeId from, const wire::SliceBundle& bun
     outbox_.send(next, envelope);
   };
   if (owner == self_) {
-    crowd_.count(now);
     from_server&& is_probe(bundle) ? pass_to(from) : distribute(now, from, bundle);
   } else if (from_server || from == owner) {
     pass_to(from_server ? owner : server_id(static_cast<std::uint16_t>(bundle.server())));

@@ -19,7 +19,6 @@ struct ThreadExchange {
   SliceHost& host;
   std::array<ThreadInbox, kMostSliceThreads + 1> inboxes;  // By thread.
   std::vector<JointDatagram> datagrams{kMaxNodeIndex};     // By server.
-  CrowdGauge crowd;
 };
 
 // What one of an allocator's threads does for the slices. It runs the shards that are on it, hands the other
@@ -70,8 +69,6 @@ class SliceThread {
   Outbox& outbox_;
   ThreadExchange* exchange_;
   std::unique_ptr<JointSender> joint_;  // With an exchange.
-  CrowdGauge own_crowd_;
-  CrowdGauge& crowd_ = exchange_ == nullptr ? own_crowd_ : exchange_->crowd;
   Links links_;
   StallTimer stalls_;
   Instant now_ = kLongAgo;  // No shard has used the links at a later time.
