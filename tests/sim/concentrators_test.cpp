@@ -1,7 +1,6 @@
 // Regions that are large enough to use concentrators.
 #include "session/concentrators.h"
 
-#include <numeric>
 #include <set>
 
 #include "scenario/words.h"
@@ -46,13 +45,11 @@ TEST(Concentrators, ThoseThatDieOrPauseOrAreCutOffCostAFewFramesAndNoLease) {
 
   const Outcome outcome = simulate(region.plan, {});
   for (const Violation& violation : outcome.violations) ADD_FAILURE() << violation.detail;
-  EXPECT_LE(outcome.leases_lost, 8);  // Those that are paused or cut off.
-  const auto& sent = outcome.allocators[0].messages;
-  fmt::print("lost {} dg {} sf {} p99 {}\n", outcome.leases_lost, sent[1], outcome.report.shortfall.total.shortfall(), to_seconds(outcome.report.delays.by_class[audit::kSmooth].p99)); // DBG
-  EXPECT_LT(outcome.report.shortfall.total.shortfall(), 0.01);
-  EXPECT_LT(outcome.report.delays.by_class[audit::kSmooth].p99, 40ms);
-  // The next candidates have taken over. Directly, the allocator would send about 40,000 a second.
-  EXPECT_LT(std::reduce(sent.begin(), sent.end()), 0.8 * 25'000);
+  EXPECT_EQ(outcome.leases_lost, 0);
+  EXPECT_LT(outcome.report.shortfall.total.shortfall(), 0.003);
+  EXPECT_LT(outcome.report.delays.by_class[audit::kSmooth].p99, 30ms);
+  // The next candidates have taken over: there are little more than 12 slice datagrams a millisecond.
+  EXPECT_LT(outcome.allocators[0].messages[wire::Envelope::kSliceFieldNumber - 1], 800 * 16);
 }
 
 }  // namespace

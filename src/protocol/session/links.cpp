@@ -41,12 +41,16 @@ Instant Link::doubt_at(const OrderedStream& stream) const {
          std::max(tuning::kAcknowledgementDelay, whole_gap()) + tuning::kAcknowledgementDelay / 2;
 }
 
+// Where hops are slow, the gap is at its longest either way, and one more only adds delay. But a network that
+// is full is slow too, and that shows as loss.
 void Link::choose_way(Instant now) {
+  const bool may_join = route_ == other_ && (path_.is_quick() || is_lossy_);
   const Concentrator chosen = choice_.get(now);
-  set_way(now, route_ == other_ ? chosen : kDirect);
+  if (!may_join) choice_.give_up();
+  set_way(now, may_join ? chosen : kDirect);
   bool has_doubt = choice_.could_be_better(now, path_.round_trip());
   for (OrderedStream* const stream : busy_) has_doubt |= now >= doubt_at(*stream) && !stream->reroute(now);
-  if (!has_doubt || route_ != other_) return;
+  if (!has_doubt || !may_join) return;
   choice_.race(now, gap_, [&](Concentrator through) {
     wire::Envelope probe;
     links_.address(other_, *probe.mutable_slice());

@@ -7,6 +7,13 @@
 
 namespace tidegate {
 
+// Each of the link's shards passes on the same figure. One stall counts for little.
+void PathGauge::set_clear_round_trip(Duration round_trip) {
+  if (std::exchange(clear_round_trip_, round_trip) == round_trip) return;
+  usual_clear_round_trip_ +=
+      (std::min(round_trip, 2 * tuning::kCheapRoundTrip) - usual_clear_round_trip_) / 8;
+}
+
 void PathGauge::start_from(Instant now, const wire::SliceBundle& bundle) {
   heard_ = {bundle.stamp(), now};
   count_->start_from(bundle.number());

@@ -22,7 +22,10 @@ class PathGauge {
       : round_trip_(round_trip), spread_(round_trip / 4), count_(std::move(count)) {}
 
   // The round trip without any backlog. The end that knows it chooses the number of copies for both.
-  void set_clear_round_trip(Duration round_trip) { clear_round_trip_ = round_trip; }
+  void set_clear_round_trip(Duration round_trip);
+
+  // Whether that is usually short. It is long on a long path, and on a machine that is short of CPU.
+  [[nodiscard]] bool is_quick() const { return usual_clear_round_trip_ <= tuning::kCheapRoundTrip; }
 
   // The other end may have started its clock and its numbers anew, with this datagram.
   void start_from(Instant now, const wire::SliceBundle& bundle);
@@ -99,6 +102,7 @@ class PathGauge {
   Duration delay_{};
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
+  Duration usual_clear_round_trip_{};
   lease::FadingPeak lateness_{kLongAgo, 100ms};
 
   std::shared_ptr<DatagramCount> count_;
