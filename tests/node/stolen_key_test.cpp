@@ -2,6 +2,7 @@
 #include "config/state/fleet.h"
 #include "node/authority.h"
 #include "node/small_region.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -46,6 +47,23 @@ class StolenKey : public SmallRegion {
     say(to, offer);
     say(to, chunk);
     run(50ms);
+  }
+
+  void leave_s0_behind_peers_that_restart() {
+    wire::Command policy;
+    policy.set_outage_policy(static_cast<std::uint32_t>(OutagePolicy::kEvenShares));
+    a(0).allocator->submit(now, policy, [](Instant, const auto&) {});
+    run(1s);
+    filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+      return from != server_id(0) && to != server_id(0);
+    };
+    run(1s);
+    ASSERT_TRUE(save(put("late", "10.0.0.9")).ok());
+    for (const NodeId peer : {server_id(1), kThief}) {
+      start_with_own_key(peer);
+      run(3s);
+    }
+    ASSERT_LT(version_of(0), version_of(1));
   }
 
   bool knows_acme(int server) { return s(server).server->limits(kSlotOfAcme) != GroupLimits{}; }
@@ -127,26 +145,22 @@ TEST_F(StolenKey, AnHonestPeerStillLendsItsTableInAnOutage) {
 }
 
 TEST_F(StolenKey, ARunningServerBorrowsWhatTwoPeersHaveAndCannotPassOnAsChanges) {
-  wire::Command policy;
-  policy.set_outage_policy(static_cast<std::uint32_t>(OutagePolicy::kEvenShares));
-  a(0).allocator->submit(now, policy, [](Instant, const auto&) {});
-  run(1s);
-  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
-    return from != server_id(0) && to != server_id(0);
-  };
-  run(1s);
-  ASSERT_TRUE(save(put("late", "10.0.0.9")).ok());
-  for (const NodeId peer : {server_id(1), kThief}) {
-    start_with_own_key(peer);
-    run(3s);
-  }
-  ASSERT_LT(version_of(0), version_of(1));
+  leave_s0_behind_peers_that_restart();
   // It now hears the allocators too, which do not hear it.
   filter = [](NodeId from, NodeId to, const wire::Envelope&) {
     return from != server_id(0) || to.role == Role::kServer;
   };
   run(4s);
   EXPECT_EQ(version_of(0), version_of(1));
+}
+
+TEST_F(StolenKey, KnownIssueOnePeerCannotLendARunningServerItsTable) {
+  leave_s0_behind_peers_that_restart();
+  filter = [](NodeId from, NodeId to, const wire::Envelope&) {
+    return (from != server_id(0) && to != server_id(0)) || from == server_id(1) || to == server_id(1);
+  };
+  run(4s);
+  known_issue::fails("own-key-keeps-an-old-table", [&] { EXPECT_EQ(version_of(0), version_of(1)); });
 }
 
 TEST_F(StolenKey, EachRemovalAndRevocationEndsAKeyOnEveryNode) {
