@@ -78,6 +78,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [ceilings](ceilings.md): How caps on single members, mapped addresses and serials are kept.
 - [admin-api](admin-api.md): The API and the operator's commands.
 - [transport](transport.md): Which control messages are datagrams and which use TCP; the loopback cluster.
+- [keys](keys.md): A secret for each pair of nodes with no handshake, and what a stolen server can still say.
 - [two-networks](two-networks.md): A pair of nodes races a check over both networks as soon as an answer is overdue.
 
 ## The packet path

@@ -23,6 +23,8 @@ The first version counted a connection as open only once it had been written to.
 
 ## Authentication
 
+This is the frame below level 3. From then on it is [sealed](keys.md).
+
 A frame names its sender and carries a SipHash tag. A nonce and encryption would add 12 to 24 bytes to each, to hide addresses and
 rates that the same network carries in the clear as customer packets.
 
