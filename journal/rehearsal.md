@@ -85,3 +85,24 @@ The harness counts packets and bytes for each row, server, verdict and step, in 
 
 The question, which one machine cannot answer, as it carries 200 Gbps: with enough hosts that no packet is made late, does the
 whole region keep every promise at 4 Tbps, and fall short by 0.3% at most? Thirty hosts were too few, so this takes 48.
+
+These are three runs of `4cbc3535` with `--workers 3`, on 52 EPYC guests of 8 cores with an MTU of 1,500. Each offered 4.2 Tbps in 612 million
+packets a second, **made in memory**. All three were valid, as the harness lost 0.05% at most. All three **broke the floor**, and kept the other promises.
+
+| seed | stolen, mean; a host's worst second | shortfall | first second | later seconds | emptiest second of a full cap | misses of the floor | fullest strict second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 570101 | 14%; 58% | 1.84% | 13.6% | 0.7 to 3.4% | 79.7% | 107 | 99.91% |
+| 570101 | 2.5%; 37% | 1.48% | 7.9% | 0.5 to 2.4% | 70.5% | 457 | 99.89% |
+| 570102 | 2.6%; 35% | 1.64% | 12.5% | 0.5 to 3.0% | 83.9% | 39 | 99.85% |
+
+Most stolen time was the wait of a sleeping core to be woken. A spinner of idle priority on each core removed it from the last two runs, and changed little else.
+So more hosts will not reach 0.3%. Packets were still made 160 to 250 ms late at p99, and single stalls reached 0.3 to 0.5 s.
+
+- The earliest misses are at the start, where all 4 Tbps begin at once. Steady flows under their caps got as little as 21% in the second from 1 s on.
+- A flow loses 13% in its first 50 ms, and 8 to 9% until 250 ms. That is 37 to 46% of all the loss. Flows over a second old lose 0.6 to 0.9%.
+- The watched full caps averaged 95.5 to 97.6%, and never reached 99.2%. We suspect that stalls had deepened their lanes, whose depth is lost from each second.
+- Control threads ran for up to 98% of a second. On three hosts they averaged a quarter of a core, and the largest parts were `take_requests()`, `Lanes::review()`,
+  `read_arrivals()` and `Queues::find_predecessor()`.
+- Shards moved between the allocators within the runs, which lost touch with each other for about 100 ms.
+
+None of this was mended. The rehearsal keeps its own server: real frames take two more cores for each that polices, and do not show why a packet was dropped or how long it was held.
