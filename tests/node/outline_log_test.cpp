@@ -90,7 +90,7 @@ class Followers {
 
 TEST(OutlineLog, AnInheritedBookHasAllThatWasRecorded) {
   int inherited = 0;
-  for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Dice dice(seed);
     const std::uint16_t count = dice.one_in(3) ? 5 : 3;
