@@ -19,6 +19,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [asks-by-frame](asks-by-frame.md): Fewer asks on full caps: a cap that one server carries, pushed advice, short queues, and the window that replaced the brake.
 - [short-lease](short-lease.md): What a slice has above the even share is leased for less time, so that a dead server's comes back sooner.
 - [early-opening](early-opening.md): A new owner opens the pools once the silent servers' short leases are over, and why that keeps the cap.
+- [outlines](outlines.md): An owner records ahead who holds each cap and how long its pool may owe, so that the loss of a zone costs less.
 - [lossy-paths](lossy-paths.md): Keeping a cap full when control messages are lost or late.
 - [thin-slices](thin-slices.md): A server with too little traffic for a slice asks for tokens. **Superseded** by [core](core.md).
 - [tokens](tokens.md): Why tokens were wasted, and what stopped that. **Superseded** by [core](core.md).

@@ -5,6 +5,8 @@ servers with it, every thin flow in the region stood still for 730 ms, and 70% o
 
 The owner cannot tell that zone from one that is only cut off, in which the old owner still lends and the servers still flood. So the question is how much such a zone can be using, and when.
 
+In a region that names zones, [outlines](outlines.md) narrow these bounds for each cap.
+
 ## The rule
 
 Call a server *awaited* until it has greeted the new owner. Let E be the largest even share that it can have, and D the longest debt that an earlier owner's pool can have.
