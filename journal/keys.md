@@ -59,7 +59,7 @@ Knowing the sender was not enough. Going through each message found these:
 | End every node by stamping a higher level, or a leader of another history | Only an allocator's stamp does |
 | Give a proof of pledges for 71 minutes | For 900 ms |
 | Wipe another server's reserve, add to a book's list of regions, or say where a third node has moved | Refused |
-| Nest parcels until the stack ended | Refused |
+| Nest parcels or passengers until the stack ended | Refused |
 | Keep itself in the roster by staying in touch | `fleet revoke` |
 
 Signing each delta as it is applied would cost every write 37 µs, and a restart seconds. So an allocator signs the digests
