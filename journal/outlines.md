@@ -82,7 +82,7 @@ The last column is the same workload with no fault, which lost 0.17% in every ro
 Exact slices lose as much over the two seconds. A silent server's slice counts only up to 1.5 E anyway, and holders are few. They also need a record for each raise, where a list needs one for each new holder.
 The standby was a best case, as it left out the debts of cut slices.
 
-The last row was the first version. It meant to spare a burst several round trips. But every full cap is quiet at its start, so seven of them stayed closed for 0.55 s.
+The last row was the first version. It meant to spare a burst several round trips. But every full cap is quiet at its start, so eleven busy caps stayed closed for half a second.
 
 Overdrafts were taken out again. `Outlines.Entry.overdraws` is left of them, and is neither written nor read.
 
