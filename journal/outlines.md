@@ -119,7 +119,10 @@ With no fault, on 1,000 simulated servers:
 
 Real allocators took 3 and 10% more CPU on 96 servers, and 3 and 5% more on 500.
 
-What is left is mostly the 200 ms for which the dead owner's pools stay closed: the short lease, and the floor's debt. Why real processes lose more than simulated ones was not traced. Their workload had three times the groups, and other seeds.
+What is left is mostly the 200 ms for which the dead owner's pools stay closed: the short lease, and the floor's debt. So that second depends on how many full caps the dead allocator had.
+The two real scenarios of 96 servers lost 3.9 and 2.9% in the simulator too. One of 200 servers and 600 Mbps, of which the case's own full cap is a large part, lost 6.0% (seed 564401).
+
+That run lost at most 0.33% in any second of the zone's return, where 500 real servers lost 13 and 27%. So that loss probably comes from starting 168 processes on the cores that carry the traffic.
 
 ## An allocator's death alone
 
