@@ -32,6 +32,10 @@ loses 0.45%. At 5 ms it loses 1.2%, which misses the target: finding the fault a
 
 Nothing is sent again by the transport. The next frame shows the stream its gap, and a short lease outlasts one lost heartbeat.
 
+On real processes, on two cores of a machine with a load of 90 whose host took a tenth of the time, no lease was lost in 12 faults.
+The second of a fault passed 904 to 993 packets of a cap of 1,000, and calm seconds passed 886 to 993. That is too uneven to show
+0.5%. `scripts/bench-networks` repeats it, and has had no run on a quiet machine.
+
 ## Choices
 
 | question | chosen | why |
