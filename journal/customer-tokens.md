@@ -38,4 +38,18 @@ that survive a change of token.
 
 ## Measured
 
-At 30,000 groups, on two cores of a crowded host, a customer's call took 2 to 3.5 ms longer than the operator's.
+Three allocators, two servers and the clients shared two cores of a crowded host. Medians of 30 calls, in ms, one run each:
+
+| call, as the operator and as the customer | 30,000 groups | 1,200,000 |
+| --- | --- | --- |
+| The group | 1.9, 4.7 | 2.0, 4.5 |
+| Its rates | 1.6, 4.6 | 1.7, 4.5 |
+| Its events | 1.5, 4.4 | 1.5, 4.5 |
+| `explain` | 9.1, 11.6 | 6.8, 10.1 |
+| Its usage | 4.3, 6.9 | 30.8, 30.8 |
+
+The 3 ms are the read. Usage was not profiled, but finds a group's serial by a scan of all names' hashes.
+
+For 10 s, 64 connections of one customer asked for an hour's `explain`: 184 were answered and 8,182 refused. No call of the operator or of another
+customer was refused. Their medians went from 23 and 27 ms to 71 and 100. The flood's client ran on the same two cores, and a flood with a false token
+did as much harm, at 78 and 92 ms.

@@ -46,10 +46,31 @@ The backup's own interval counts only if the book shows no sign of the old regio
 
 ## Measured
 
-At 30,000 groups with quotas, on two cores of a crowded host: eight quotas were saved as reached 0.39 to 1.25 s after their last
-byte, and the last of 5,000 that ran out together after 1.23 s.
+Three allocators, two servers and the client shared two cores of a crowded host. Every group had a quota, and the region was minutes old.
+Each column is one run.
+
+| | 30,000 groups | 1,200,000 |
+| --- | --- | --- |
+| From the last byte until the lower cap is saved, eight times | 0.58 to 1.19 s | 0.45 to 1.29 s |
+| 5,000 quotas run out within 1.3 s: the last is saved, after the last packet | 1.36 s | 1.32 s |
+| Reading a quota, and a top-up: medians of 30 | 4.5 and 5.2 ms | 4.4 and 3.6 ms |
+| A backup, with the counts | 0.23 s | 1.16 s |
+| An allocator's memory | 78 MB | 1,487 MB, and 1,400 with no quotas |
+
+The first sums of a page over 31 days took 245 ms of CPU if all its 128 groups had been busy throughout, and 28 ms if none had. Reading them
+again took 0.12 ms. With the 100 ms between two looks, that gives 370 to 1,000 groups a second. A whole region with a month of usage was not timed.
+
+40 seeds of the simulator's `quotas` passed. One light run of the second checker's part `nodes` used up 10 quotas and found nothing wrong with them.
+It broke the floor on seven caps in one second, while a server waited 0.78 s for a core.
+
+## What was wrong at first
+
+Three guesses fell to the independent tester, and each has its file in `bugs/`: that a pool's saved sums stay good enough to judge a new plan by,
+that the leader hears every server, and that any replica's count is harmless because counts only rise. A pool's count also holds the others' allowances,
+which do not. Keeping those sums fresh cost an event for each group at each top-up, and was dropped.
 
 ## Not done
 
 - The simulator's quotas lower no cap, as its auditor knows only the scenario's changes. The second checker covers that.
+- A group that one import deletes and another brings back gets its bills, but not its top-ups. A departure would have to keep them.
 - A decision raises the group's version, so an `If-Match` write can lose to one.
