@@ -8,7 +8,7 @@
 
 **Fix.** [A standby](../standby.md) takes over. `tests/network/test_attach_standby.py` and the second checker's part `daemons` test it.
 
-**Still open.** It is as before if both processes die, or the second is not ready yet. A server without a lease has nothing to hand
+**Still open.** Unless an [outage policy](../outage-policy.md#with-no-daemon) is set, it is as before if both processes die, or the second is not ready yet. A server without a lease has nothing to hand
 over, so its standby waits as at a start.
 
 **Test.** `test_known_issue_forwards_while_its_server_restarts_*` in `tests/network/test_attach_known_issues.py`, and
