@@ -91,6 +91,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [kernel-speed](kernel-speed.md): Where an attached server's CPU goes, and what sends packets to its daemon.
 - [xdp](xdp.md): The usual packets are forwarded in the driver, by a copy of the kernel's routes.
 - [attached-queues](attached-queues.md): Queues, stacked devices and fragments behind an attached server's verdict, and what no counter can tell.
+- [memif](memif.md): Why the wire server has its own shared-memory ports, their roofline, and why it has no standby.
 - [wire](wire.md): A server between two ports on DPDK: which end pays, what passes free, and how the routers' own sessions cross.
 - [ports](ports.md): An attached server charges and bills a packet in one step, at a port, and stamps only the few that it must know again.
 - [port-devices](port-devices.md): Which devices can be ports, how ways round them are found, and a start with 1,000 TAPs.

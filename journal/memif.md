@@ -53,6 +53,12 @@ The guest's cores do not all share a cache, and the host chooses where they run.
 forwarding gave 19.5 in one run and 4.1 in another. The hosts of the benchmark copy too, and gave out at 30 to 40 Gbps a core. The first two
 plays of a cap of 200 Gbps were offered only 120 to 220, and missed the floor. That is why the benchmarks have `--headers-only`.
 
+## Old and new in turn
+
+Four cores were offered 42 Gbps each way with full caps, in turn on one quiet guest. The old ports and batch path, as a server whose hosts wrote every byte, took 13.1,
+17.3 and 13.6. `2fc3c496`, as a client whose hosts wrote only headers, took 40.4, 41.5 and 39.3. A core spends about 30 ns on lending, where we expected 10, and 80 on policing,
+where we expected 55. In the profiles of an earlier build, no function had over 13%.
+
 ## Other peers
 
 | peer | result |

@@ -33,15 +33,13 @@ None of the rejected ones was built.
 | AF_XDP takes frames for a dead link, or over the device's MTU, and drops them. 5,000 of 5,000 were billed | The port takes none once it is seen dead, and the time before is a gap. Long frames are dropped before they pay |
 | A device that was made anew left the server unready for good | It exits |
 | After a crash, `memif`'s socket refused the next start | A dead one is removed |
-| `memif` in DPDK 22.11 does not clear a descriptor's flag "more follows". After one frame of 2,100 bytes, 2,000 frames became 337,000. `testpmd` does the same | The server sends no frame over one buffer. It cannot guard against a peer that does, as its driver trusts the ring |
-| A peer with too few queues | Open. The driver does not say how many are connected |
+| `memif` in DPDK 22.11 does not clear a descriptor's flag "more follows". After one frame of 2,100 bytes, 2,000 frames became 337,000 | The server has [its own `memif`](memif.md) |
+| A peer with too few queues | It is refused, and the log says why |
 
 Fragments, three kinds of tag, 6,000 damaged frames, exempt groups, ceilings and 91 kills of a peer gave exact bills.
 
 ## What is left
 
-- No card has been run, and VPP is not among Debian 12's packages.
+- No card has been run.
 - The wire has no standby, and does not take one link down when the other fails.
 - A stalled receiver leaves up to 2,048 billed frames in each queue, as a card's ring does under any server.
-- `LanePolicer::fit_in_one_call()` took 9 to 12% of the thread's samples, more than any other function of ours. It reads each
-  packet's terms again. `memif`'s two copies took about 40%.
