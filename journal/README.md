@@ -137,6 +137,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [floor-costs](floor-costs.md): What the fixes to the floor cost elsewhere.
 - [breaking-fixes](breaking-fixes.md): Attempts to break each batch of fixes.
 - [changed-tests](changed-tests.md): A review of every test that was changed.
+- [checks-networks-and-keys](checks-networks-and-keys.md): An independent check of two networks, outage policies, keys and the upgrade from 0.5.0.
 - [guards-checked](guards-checked.md): Fuzzers, sanitizers and limits before 0.3.0.
 - [baseline](baseline.md): Early commits against the first working version. **Superseded** by [the current figures](../docs/performance.md).
 - [past-figures](past-figures.md): The figures of release 0.1.0. **Superseded** by [the current figures](../docs/performance.md).
