@@ -14,7 +14,7 @@ TEST_F(LiveRegion, TheOutagePolicyIsSavedShownAndRestored) {
   for (const char* body :
        {"{}", R"({"policy": "forward-all"})", R"({"policy": 1})", R"({"policy": "even-shares", "for": 1})"})
     EXPECT_THAT(call("PUT", "/v1/outage-policy", body).error(),
-                HasSubstr("stop, pass-uncapped or even-shares"));
+                HasSubstr("stop, pass-uncapped, even-shares or keep-slices"));
   EXPECT_EQ(run("tidegate outage-policy open").exit_code, 2);
   EXPECT_EQ(policy()["policy"], "stop");
 
