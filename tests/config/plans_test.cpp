@@ -4,7 +4,9 @@
 #include "config/commands.h"
 #include "config/events/event_log.h"
 #include "config/quota.h"
+#include "config/state/identity.h"
 #include "config/tables/server_tables.h"
+#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -255,6 +257,18 @@ TEST_F(Quotas, TheDecisionOutlastsASnapshotAnImportAndAnOlderBackup) {
     EXPECT_EQ(in_force(), both(10));
     EXPECT_EQ(acme()->passing.month->extra(), 1);
   }
+}
+
+TEST_F(Quotas, KnownIssueAGroupThatAnImportBringsBackKeepsItsTopUps) {
+  std::vector<ImportRow> rows = {{"acme", acme()->spec()}};
+  const std::uint64_t serial = acme()->limits.serial;
+  run(top_up(5'000));
+  import(Import({{"other", spec("10.1.0.0/24")}}, ImportMode::kReplace, wire::Command()));
+  keep_identities(machine->view(), rows);
+  import(Import(rows, ImportMode::kReplace, wire::Command()));
+  ASSERT_EQ(acme()->limits.serial, serial);
+  known_issue::fails("returning-group-lacks-its-top-ups",
+                     [&] { EXPECT_EQ(acme()->passing.month->extra(), 5'000); });
 }
 
 TEST_F(Quotas, TheMinimumCapMayNotRiseAboveTheCapThatFollowsThem) {
