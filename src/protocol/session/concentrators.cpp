@@ -25,6 +25,7 @@ constexpr Duration kLongestPause = 1s;
 std::vector<Concentrator> cell_of(const Region& region, NodeId self) {
   if (region.servers.size() < kCells * kSmallestCell || !has(region.level, kConcentrators)) return {};
   std::vector<const RosterEntry*> order;
+  order.reserve(region.servers.size());
   for (const RosterEntry& server : region.servers) order.push_back(&server);
   std::ranges::stable_sort(order, {}, &RosterEntry::zone);
   const auto place =
