@@ -128,6 +128,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [figures](figures.md): What the lab measures beside lost bytes.
 - [testing-the-core](testing-the-core.md): The meter and the ledger are tested against a record of who owns what.
 - [independent-check](independent-check.md): A second checker, which shares no code with the first, and its runs.
+- [checks-quotas-and-owners](checks-quotas-and-owners.md): An independent check of quotas, tokens, outlines and concentrators.
 - [ci](ci.md): A shorter CI that checks as much.
 
 ## Records of runs and reviews
