@@ -30,7 +30,7 @@ An import also ignores columns named `pool`, `direction` or `monthly_quota`, as 
 | No revoked token got an answer | 23,000 calls to all allocators, each just after the revocation, in the storms |
 | One customer shut nobody out | 900 connections that call without pause. Others' slowest calls took 220 to 380 ms in place of 20, as under a stranger's flood |
 
-The page was not opened in a browser, and 1.2 million groups were not tried.
+In Chromium, the page showed a token nothing of another group or of a dead server, and signed out once it was revoked. 1.2 million groups were not tried.
 
 ## Outlines
 
