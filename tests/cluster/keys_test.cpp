@@ -57,6 +57,16 @@ TEST_F(OwnKeys, AServerThatIsStillHeardCanBeRevokedAndThenRemoved) {
   EXPECT_FALSE(gauges(server_id(1)).ready);
 }
 
+TEST_F(OwnKeys, AServerRemembersItsRevocationThoughItRestartsCutOff) {
+  ASSERT_EQ(tidegate({"fleet", "revoke", "s1"}).exit_code, 0);
+  ASSERT_TRUE(is_told_of_revocation(1));
+  fault({"kill", "s1"});
+  fault({"partition", "s1"});
+  fault({"start", "s1"});
+  EXPECT_TRUE(wait_until(kPatience,
+                         [&] { return count(tidegate({"override", "show", "s1"}).output, "stopped") == 1; }));
+}
+
 TEST_F(OwnKeys, PeersPassOnChangesAndTablesInAnOutage) {
   ASSERT_TRUE(set_cap(Rate{20'000'000}));
   fault({"partition", "s0"});

@@ -14,12 +14,12 @@ TEST_F(OtherVersion, IsNamedByStatusUntilItIsUpgraded) {
   fault({"kill", "s1"});
   const ClusterManifest::Allocator& asked = cluster->manifest().allocators.at(0);
   const std::string frame = seal_frame(Keyring::load(layout.dir / "cluster.key").value(), server_id(1),
-                                       allocator_id(0), {}, kControlVersion + 1);
+                                       allocator_id(0), {}, kSealedVersion + 1);
   const auto status = [&] {
     return run_tidegate({"status", "--endpoint", asked.admin, "--token-file", layout.dir / "tokens"}).output;
   };
   const std::string problem =
-      fmt::format("refused (control format {}, not {}): s1\n", kControlVersion + 1, kControlVersion);
+      fmt::format("refused (control format {}, not {}): s1\n", kSealedVersion + 1, kControlVersion);
   EXPECT_TRUE(wait_until(kPatience, [&] {
     send_datagram(Endpoint::parse(asked.control).value(), frame);
     return status().find(problem) != std::string::npos;

@@ -26,6 +26,8 @@ constexpr Duration kStalledAfter = 50ms;
 // A standby takes a control thread that sleeps much longer than this for one that hangs.
 constexpr Duration kLongestWatchedSleep = 10ms;
 
+constexpr const char* kRevokedFile = "revoked";  // It holds the fingerprint of that key.
+
 constexpr Duration kUnreadCountGap = 100ms;
 
 http::Response plain_answer(bool good, std::string_view text) {
@@ -50,6 +52,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults, Soc
     make_node(file, faults);
   }
   directory_ = file.directory_of(self_);
+  recall_revocation();
   if (const auto handover = store::take_handover(directory_)) inherit(*handover);
   reminders_.emplace(control_->transport(), *node_, has_workers());
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
@@ -86,10 +89,25 @@ absl::Status ServerHost::stand_by(const RegionFile& file, Outbox& outbox) {
   return absl::OkStatus();
 }
 
+// The next process may reach nobody, and would follow an outage policy by its old table. The wait for the
+// disk costs nothing, as this one has stopped forwarding.
 void ServerHost::follow_key(Instant now) {
-  const bool is_revoked = control_ && control_->transport().sessions().is_revoked();
+  const std::uint64_t key = keys().fingerprint(0);
+  const bool is_news = control_ && control_->transport().sessions().is_revoked() && revoked_key_ != key;
+  if (is_news) revoked_key_ = key;
   const KeyStanding held = keys().has_cluster_key() ? KeyStanding::kCluster : KeyStanding::kOwn;
-  node_->set_key(now, is_revoked ? KeyStanding::kRevoked : held);
+  node_->set_key(now, revoked_key_ == key ? KeyStanding::kRevoked : held);
+  if (!is_news) return;
+  const absl::Status noted = write_private_file(directory_ / kRevokedFile, std::to_string(key));
+  if (!noted.ok()) spdlog::error(message_of(noted));
+}
+
+void ServerHost::recall_revocation() {
+  const std::uint64_t key = keys().fingerprint(0);
+  if (read_small_file(directory_ / kRevokedFile).value_or("") != std::to_string(key)) return;
+  spdlog::warn("this server's key is revoked, by {}", (directory_ / kRevokedFile).string());
+  revoked_key_ = key;
+  follow_key(local_now());
 }
 
 void ServerHost::idle(Instant now) {

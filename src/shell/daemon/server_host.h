@@ -137,6 +137,7 @@ class ServerHost {
   void make_node(const RegionFile& file, const Faults* faults);
   void take_up_handover();
   void follow_key(Instant now);
+  void recall_revocation();
   void count_unread(Instant now);
   [[nodiscard]] Instant last_stalled(Instant now) const;
   void start_monitor(const RegionFile& file, bool owns_disk);
@@ -153,6 +154,7 @@ class ServerHost {
   Instant stall_ended_ = kLongAgo;
   EventLoop loop_;
   std::optional<ControlPort::KeyFile> keys_;  // While it stands by.
+  std::optional<std::uint64_t> revoked_key_;
   Instant next_key_check_ = kLongAgo;
   std::optional<ControlPort> control_;
   OutboxSwitch outbox_;
