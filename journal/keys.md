@@ -48,6 +48,25 @@ libsodium's AES-GCM needs AES-NI, so two nodes would have to agree on it. ChaCha
 window and 1,000 peers in turn, a datagram of 70 bytes takes 0.97 µs to seal and as long to open, against 0.15 µs before.
 One of 1,000 bytes takes 2.5 and 2.8 µs, against 0.7. It is 13 bytes longer. The simulator still charges the old length.
 
+## The cost in a region
+
+`1b4723e1` and `81eef045` ran alternately on 32 quiet cores. Each run was `scripts/bench peak --seconds 8 --seed 58041`,
+then `cluster up --servers 256`, and then a restart of all allocators. The servers had the cluster key, so nothing was
+signed.
+
+| | in the clear | sealed |
+| --- | --- | --- |
+| CPU seconds of the allocators | 24.6, 25.4, 26.0 | 25.7, 27.5, 27.6 |
+| CPU seconds of the servers | 120.6, 123.5, 124.5 | 119.0, 127.3, 128.4 |
+| Control traffic, MB/s | 13.6, 15.9, 16.4 | 14.5, 16.9, 17.7 |
+| Shortfall, % | 0.72, 0.19, 0.17 | **1.97, 0.25, 0.20** |
+| Start, s | 1.58, 1.41, 1.40 | 1.50, 1.49, 1.53 |
+| From the allocators' start to a healthy region, s | 0.53, 0.52, 0.50 | **0.60, 0.57, 0.59** |
+
+In the first pair the host kept the processors waiting for 52 and 42 s, and both runs broke a promise. Which one was not
+recorded. The rejoin is 50 to 80 ms slower, though it was polled only every 50 ms. Its cause was not traced. No real region
+of over 256 servers was timed.
+
 ## What a server could say
 
 Knowing the sender was not enough. Going through each message found these:
@@ -78,6 +97,8 @@ These were left, since each rests on believing one server:
   its peers had restarted. Two peers' word now lets it.
 - That only an allocator need tell a server of its revocation. A removed server that heard only its peers went on under a
   withdrawn policy. Two peers now suffice. With one peer in reach, both faults remain.
+- That a revoked server would be told again. Restarted while cut off, it followed the policy by its stored table. It now
+  keeps a file.
 - That any message of a leader shows that the allocators serve a server. Reminders also cross a link that is cut one way.
 - That the first tests of a false table tested anything. Their chunk had no edition, which no server takes.
 

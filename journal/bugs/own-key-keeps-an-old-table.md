@@ -4,8 +4,8 @@
 
 **Cause.** It borrowed no table after it had forwarded, and took only an allocator's word of its revocation.
 
-**Fix.** Two peers' word is enough for either. One peer's is not, as that peer may be stolen.
+**Fix.** Two peers' word is enough for either. One peer's is not, as that peer may be stolen. The file `revoked` tells the next process.
 
-**Test.** `StolenKey.ARunningServerBorrowsWhatTwoPeersHaveAndCannotPassOnAsChanges`, and `Sealed.TwoPeersTellAServerOfItsRevocationAsOneAllocatorDoes`.
+**Test.** `StolenKey.ARunningServerBorrowsWhatTwoPeersHaveAndCannotPassOnAsChanges`, and `Sealed.TwoPeersTellAServerOfItsRevocationAsOneAllocatorDoes`, and `OwnKeys.AServerRemembersItsRevocationThoughItRestartsCutOff`.
 
 **Open.** With one of several peers in reach: `StolenKey.KnownIssueOnePeerCannotLendARunningServerItsTable`.
