@@ -1,6 +1,6 @@
 # An independent check of networks, outage policies and keys
 
-The checker was a model that wrote none of this code. It worked for about 50 minutes, with real processes: three allocators
+The checker was a model that wrote none of this code. It worked for about an hour, with real processes: three allocators
 and up to five servers, each in its own network namespace and folder. Packets were counted outside the servers, by the
 kernel's time, and compared with the caps and the bills. Most runs had a cap of 2 Mbps, and none a full one above 30.
 
@@ -29,7 +29,7 @@ began on the first commit with keys, just after `1b4723e1`. The rows marked * we
 | `keep-slices` left a server only cap ÷ N of a full cap that a second server also used, as such a cap has no slices | Mended: it keeps 0.85 to 0.96 of the cap, where it had 0.24. Two runs beside three other regions kept 0.56 and 0.68 |
 | Writes failed for good if the first network dropped only TCP, or only long packets | Mended |
 | A server with its own key that heard only peers [missed changes and its own removal](bugs/own-key-keeps-an-old-table.md) | Mended at the second try, given two peers |
-| A server that knew its key to be revoked followed its old policy and table again, if it restarted or its standby took over while it was cut off | Open |
+| A server that knew its key to be revoked followed its old policy and table again, if it restarted or its standby took over while it was cut off | Mended in `c35fd838`. Run again on the author's build of that fix, with a relay and a router |
 | `fleet revoke` took a mistyped name, and nothing named a wrong key | Mended |
 | The manual did not say that a recovery from images undoes revocations | It does now |
 
