@@ -45,8 +45,8 @@ reload already used. At a takeover the successor:
 5. replaces the programs, which at tcx waits for no grace period;
 6. once the old process has gone, takes the disk and bills the rest.
 
-A reload is the same, but for the first step: the old process calls `_exit()` when asked. The orderly stop remains for a
-successor of another layout, such as 0.5.0, and for a plain stop.
+A reload was at first the same, with the old process calling `_exit()` when asked. That [could lose bytes](bugs/quick-reload-loses-bytes.md), so it
+stops in order again.
 
 ## Why the strict second holds
 

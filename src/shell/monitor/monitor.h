@@ -125,10 +125,6 @@ class Monitor {
   virtual void bill_predecessor(const LeftoverUsage& /*leftover*/) {}
   virtual void own_disk() {}
 
-  // On a server's node thread: whether the RecordMark has every sample, so that an end now would leave no
-  // gap.
-  [[nodiscard]] virtual bool has_recorded_all() const { return false; }
-
   // Closes a server's usage record in a planned stop, so that its absence is not marked as a gap. Call it
   // once the node has left, and keep the node's thread running until `done` is called there. That waits for
   // the disk.

@@ -129,11 +129,6 @@ class ServerMonitor final : public Monitor {
     thread_.post([this](Instant) { owns_disk_ = true; });
   }
 
-  [[nodiscard]] bool has_recorded_all() const override {
-    const RecordMark mark = thread_.host().recorded->load();
-    return mark.until != 0 && mark.samples == collections_;
-  }
-
   // The last sample does not wait for the monitor's thread, which may be on a stuck disk.
   void finish(std::function<void()> done) override {
     thread_.visit_node(

@@ -223,8 +223,8 @@ void LeaseService::judge_placement(Instant now) {
       is_eligible(now) && !is_unfit && !deafness_.is_last_resort(now) && now - close_at_ < kStillCloseFor;
 }
 
-// A move stops a shard's pools, which can cost a full cap its floor. That is worth it only if this replica has
-// more shards in use than its part of all. Otherwise those stay until they fall idle, and the others go.
+// A move stops a shard's pools, which can cost a full cap its floor. That is worth it only if this replica
+// has more shards in use than its part of all. Otherwise those stay until they fall idle, and the others go.
 // All ballots go together, or a flow that pays caps in two of them would be stopped twice in a second.
 void LeaseService::make_offers(Instant now) {
   const lease::Ballots known = owners(now);

@@ -20,7 +20,7 @@ namespace tidegate::standby {
 struct Header {
   enum Kind : std::uint8_t {
     kFeed,  // With an Envelope.
-    kStop,  // With kAtOnce, if the successor can do without an orderly stop.
+    kStop,
     kOtherRelease,
     kKeyProof,   // With an empty frame, or with nothing in answer to one that was not authentic.
     kAddresses,  // With the old process's `control` and `health`, and a space between them.
@@ -37,8 +37,6 @@ struct Header {
   Role role = Role::kServer;  // These two name the node that the Envelope is for, or from.
   std::uint16_t index = 0;
 };
-
-inline constexpr const char* kAtOnce = "at once";
 
 // The places of the descriptors that go with kEstate. From kControlListener on, they are the
 // ControlSockets of each network, some of which may be missing.

@@ -145,7 +145,7 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
       write(line_, {.kind = Header::kIsReady});
       next_word = now + kReadyGap;
     }
-    if (!service_.is_standby()) refusal_.Update(ask_to_stop(file, entry, node.region(), is_ready));
+    if (!service_.is_standby()) refusal_.Update(ask_to_stop(file, entry, node.region()));
   }
   host.loop().forget(line_);
   TIDEGATE_TRY(refusal_);
@@ -162,12 +162,12 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
 }
 
 absl::Status Predecessor::ask_to_stop(const RegionFile& file, const RegionFile::Server& entry,
-                                      const Region& region, bool can_inherit) {
+                                      const Region& region) {
   TIDEGATE_TRY(check_ports(entry, region));
   // On trial, this process needs only the table.
   if (gives_up_at_ != kNever && !(file.trial && is_fed_)) return absl::OkStatus();
   service_.become_main();
-  has_asked_ = write(line_, {.kind = Header::kStop}, can_inherit ? kAtOnce : "");
+  has_asked_ = write(line_, {.kind = Header::kStop});
   return absl::OkStatus();
 }
 

@@ -55,7 +55,7 @@ class Predecessor final : public Outbox {
 
   void take(Message& message, const RegionFile& file, const RegionFile::Server& entry, ServerHost& host);
   [[nodiscard]] absl::Status ask_to_stop(const RegionFile& file, const RegionFile::Server& entry,
-                                         const Region& region, bool can_inherit);
+                                         const Region& region);
   [[nodiscard]] absl::Status check_ports(const RegionFile::Server& entry, const Region& region) const;
   [[nodiscard]] bool is_cut_short(Instant now);
   [[nodiscard]] ThreadState read_state() const;

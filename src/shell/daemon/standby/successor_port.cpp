@@ -23,9 +23,6 @@ constexpr Duration kStandbyPatience = 3s;
 constexpr Duration kLongestCountedTurn = 20ms;  // Its standby may have shared a longer stall.
 constexpr Duration kStallMemory = 10min;
 
-// For its usage to be on the disk up to its last sample, which takes a new process two samples.
-constexpr Duration kRecordPatience = 3s;
-
 }  // namespace
 
 SuccessorPort::SuccessorPort(const RegionFile::Server& entry, ServerHost& host, const SharedEstate& estate,
@@ -78,11 +75,8 @@ bool SuccessorPort::take_want_of_standby() {
   return true;
 }
 
+// It stops in order, so that its last bytes are on the disk even if its successor crashes at once.
 void SuccessorPort::make_way() {
-  const bool could =
-      may_end_at_once_ && successor_ && !estate_->stops_in_order && estate_->estate.can_hand_over;
-  if (could && host_.monitor().has_recorded_all()) _exit(0);
-  if (could && local_now() < asked_at_ + kRecordPatience) return;
   // Release 0.5.0 would not feed it.
   if (!host_.is_stopping() && !has_asked_for_estate_) systemd::notify("WATCHDOG_USEC=0");
   stop_in_order();
@@ -127,8 +121,7 @@ void SuccessorPort::take(const Message& message) {
   if (message.header.version != kControlVersion) {
     write(successor_, {.kind = Header::kOtherRelease});
   } else if (kind == Header::kStop) {
-    asked_at_ = local_now();
-    may_end_at_once_ = message.body == kAtOnce;
+    is_asked_to_stop_ = true;
   } else if (kind == Header::kKeyProof) {
     const bool is_authentic = open_frame(host_.keys(), entry_.id, message.body).has_value();
     write(successor_, {.kind = Header::kKeyProof},

@@ -31,10 +31,9 @@ class SuccessorPort {
   // Whether a standby should be started now. Those that keep failing are started ever more seldom.
   [[nodiscard]] bool take_want_of_standby();
 
-  [[nodiscard]] bool is_asked_to_stop() const { return asked_at_ != kNever; }
+  [[nodiscard]] bool is_asked_to_stop() const { return is_asked_to_stop_; }
 
-  // Call it in every turn once that is so, and nothing is left half done. It ends the process there and then
-  // if the successor can take over as from a dead one, and otherwise has the host leave.
+  // Call it in every turn once that is so, and nothing is left half done. It has the host leave.
   void make_way();
 
  private:
@@ -55,8 +54,7 @@ class SuccessorPort {
   bool is_standby_ = false;
   bool has_asked_for_estate_ = false;
   bool holds_off_ = false;  // As the successor has been told.
-  Instant asked_at_ = kNever;
-  bool may_end_at_once_ = false;
+  bool is_asked_to_stop_ = false;
   Instant opened_at_;
   Instant turned_at_;
   std::optional<Duration> standbys_silence_;  // Once it has been ready.
