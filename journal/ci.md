@@ -85,3 +85,20 @@ The failed run of CI has no such figures, but another suite in it measured 0.47 
 
 **Invalid lab runs.** The lab calls a run invalid if its own senders or sinks lose 0.1%, and its tests failed then. They now measure stolen time, and skip such a run only if a core lost a tenth of some second. The lab gives an exceeded cap or a crash the exit code 1 even in such a run, which still fails.
 One test under a real-time process failed with the true `/proc/stat`, and was skipped with a made-up one that showed stolen time. A floor that is missed in a valid run still fails too. Other programs' time is no excuse there, as these tests have no PID namespace by which to tell it from the nodes'.
+
+## With keys, two networks and quotas
+
+CI had refused `4cbc3535` for three seeds and one test of the wire. So the order of a small region's messages was frozen after [one change](moving-shards.md), and the fixed seeds were
+played once on that. All passed. Each later change then had to leave the count of steps in some storms the same, which takes half a minute to check, and not ten minutes of 32 cores.
+
+The tests first ran whole on `c076d366`, beside other work, and three suites of 102 failed:
+
+| test | cause |
+| --- | --- |
+| Two of `admin`, and `OtherVersion.*` | They had not followed new routes, a new policy and a new format's number |
+| A bill after a successor's crash | [A real loss](bugs/quick-reload-loses-bytes.md), which earlier runs had missed by luck |
+
+Lint found two more. `ChangingListTest.*` had [failed before that](bugs/changing-list-lacks-entries.md#a-deletion-that-is-not-marked-yet), under load.
+
+Two runs of the second checker on a loaded machine broke a floor: `nodes` on seven caps in one second, and `outages` on a safe share, with 79 and 87%. Neither was traced.
+A second reader found that `SKIP_IF_STARVED` is met by one second of 10% stolen time on one core, which a busy host nearly always has. It skips only runs that the lab calls invalid.

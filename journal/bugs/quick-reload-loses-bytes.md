@@ -6,7 +6,7 @@
 
 **Fix.** The old process stops in order, as in 0.5.0, so its last sample is on the disk first. The quick way is deleted. Six runs of six then passed.
 
-**Cost.** A reload no longer shares the standby's handover. It had stopped traffic for 98 ms that way, and about 150 before. It has not been timed again.
+**Cost.** A reload no longer shares the standby's handover. It had stopped traffic for 98 ms that way, and about 150 before. Five reloads on a full machine now took 147 to 235 ms. In that same run, takeovers from a killed or stopped server took 1 to 190.
 
 **Not built.** The new process could put those bytes into its own kernel counters, where a third would find them. But it may read them only once the old process has gone, which leaves a window of about 0.4 s.
 
