@@ -122,6 +122,23 @@ had 63%. With a race for every slow round trip it was 51% and 4.5%, as probes we
 The first second has 675,000 grants, since each cap that gets busy recalls a default slice from every server. An allocator also
 answers 40,000 heartbeats a second. Nine allocators and longer runs were not tried: this one takes 13 GB and several minutes.
 
+## On one full machine
+
+    tidegate lab generate s --servers 1000 --groups 15000 --members 75000 --rate 1500Mbps --case move --seconds 8 --seed SEED
+
+Each pair of builds ran in turn on 32 quiet cores, with seeds from 56311. No cap was passed, and every run broke the floor.
+
+| build | shortfall, % | leases lost |
+| --- | --- | --- |
+| `4cbc3535`, with neither concentrators nor encryption | 2.8, 3.0 | 0, 1 |
+| `5318af85`, beside that | 8.0, 6.7 | 60, 6 |
+| `5318af85` again | 6.9, 8.3, 5.7 | 74, 19, 49 |
+| The same, with `cell_of()` made to return no cell | 3.2, 3.0, 3.0 | 23, 0, 12 |
+
+**So concentrators more than double the loss there,** and they have shown no gain in shortfall on separate machines either. The likely cause is that a whole cell waits
+whenever its concentrator waits for a core. This was measured too late to change the code and test it again. Either a server must leave a concentrator that is slower than the direct
+path, or they should go. The last row suggests that something else, such as encryption, costs leases too.
+
 ## What is left
 
 - The shipped design was not run with 768 servers or more on one machine, where it may cost what it did with 700.

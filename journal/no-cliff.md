@@ -160,3 +160,9 @@ region forwarded at best, so twice that was not reached. No allocator was starve
    own, 456,000 for 511,000, since neighbours in a batch have different outlets. Fewer outlets for a sparse batch, or
    io_uring, would save that, and `local_now()` reads three clocks, for 2% of the time.
 6. **Attached servers and the library** still give a batch one deadline.
+
+## With encryption
+
+`scripts/bench guard` ran once with `5318af85` against `4cbc3535`, on seed 56301, and **said that it is worse:** the fleet lost more leases at 300%, and in the run that falls from there to 50%.
+At 300% it forwarded 81% of the best rate and lost 230 leases, where the old build forwarded 97%. Small caps were alike, with 97 and 92%. That fleet has no concentrators.
+The cause is not traced. Sealing is the first suspect, as it adds work to every control message. Only the end of the output was kept, so the fleet's lower loads have no figures here.
