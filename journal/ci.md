@@ -102,3 +102,5 @@ Lint found two more. `ChangingListTest.*` had [failed before that](bugs/changing
 
 Two runs of the second checker on a loaded machine broke a floor: `nodes` on seven caps in one second, and `outages` on a safe share, with 79 and 87%. Neither was traced.
 A second reader found that `SKIP_IF_STARVED` is met by one second of 10% stolen time on one core, which a busy host nearly always has. It skips only runs that the lab calls invalid.
+
+The whole of `.ci/run` then ran on `5318af85`, and **failed** in two of 102 suites, each for [a cap that was passed](bugs/router-passed-its-cap-in-ci.md). One floor of the standby's suite was invalid for stolen time.

@@ -141,7 +141,6 @@ path, or they should go. The last row suggests that something else, such as encr
 
 ## What is left
 
-- The shipped design was not run with 768 servers or more on one machine, where it may cost what it did with 700.
 - Recalling the default slices by one message for each cell, and not one for each server.
 - A passenger has its own seal, stamp and frame fields, and crosses two hops. The region's control bytes rose from 37 to 99 MB/s.
 - An owner's time for an ask and a small region's control traffic are unchanged. One stream for each link is still the lead there.
