@@ -70,7 +70,7 @@ quotes below the header, because a quote left open in an ignored column would ot
 
 ## Imports in the record of changes
 
-An [import in stages](../docs/configuration.md#imports-and-restores), and every restore, has an entry with counts in the record of changes,
+An [import in stages](../docs/developers/changes.md#imports-and-restores), and every restore, has an entry with counts in the record of changes,
 and one for each group that it changed. If those are over 1,000 groups, or have over 40,000 members before and after
 together, it has only the first, which every `group=` lists. Hanging up before its switch calls it off.
 

@@ -44,6 +44,6 @@ So reports pass a token bucket, and a transition that must wait keeps its time a
 
 ## A wrong guess
 
-I took a command that changes nothing to be harmless. It is not: a replica that holds a command in flight when the leader dies cannot [attest](../docs/outages.md#traffic-without-a-cap), which can stop traffic without a cap, and reports come exactly when nodes fail.
+I took a command that changes nothing to be harmless. It is not: a replica that holds a command in flight when the leader dies cannot [attest](../docs/developers/outages.md#traffic-without-a-cap), which can stop traffic without a cap, and reports come exactly when nodes fail.
 So attestation now looks past reports, and the leader makes none while it lacks the replicas or witnesses to save it.
 A report still counts if the witnesses know of it and the last replica never got it. That needs the other two to die while that one lags, as for a change.

@@ -19,7 +19,7 @@ A hash table is resized about 14 keys an update, and frees the old
 memory as it goes. Moving a /16 to an array happens at most once in 4,096 insertions. Large tables ask for
 transparent huge pages, and work without them.
 
-During a large import a server holds [a second table](../docs/configuration.md#imports-and-restores).
+During a large import a server holds [a second table](../docs/developers/changes.md#imports-and-restores).
 
 ### Look-ups during updates
 
@@ -80,7 +80,7 @@ A lane that both drops and idles, because of trains or a worker's stalls, gets i
 The control thread carries a few million packets a second. That is the limit for caps without a lane, all workers together.
 `worker_races_test` runs workers, cuts and table changes under the thread sanitizer.
 
-With [`threads`](../docs/running.md#configuration) above 1, `tidegate server` runs a worker on each, with its own socket on the data port, and a further
+With [`threads`](../docs/region-file.md) above 1, `tidegate server` runs a worker on each, with its own socket on the data port, and a further
 control thread. The kernel picks a socket by the outer source address and port, so a flow stays in order. Its work is about 30 times the worker's.
 
 ## Speed

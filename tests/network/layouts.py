@@ -17,7 +17,7 @@ from attached_router import (GATEWAYS, MEMBERS, OUTSIDE, attach_program, is_soon
 from network import eventually, run, words_for
 from wiring import SECOND, bridge_over, filter_all, nft, on, on_router, spare_port, tunnel
 
-MANUAL = pathlib.Path(__file__).parents[2] / "docs/attaching.md"
+MANUAL = pathlib.Path(__file__).parents[2] / "docs/platforms.md"
 UPLINK = "198.51.100.1"  # The router's address there.
 PUBLIC = "203.0.113.9"
 PROVIDER = "100.64.0.9"  # The gateway of a hypervisor and of its guests.
