@@ -35,7 +35,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [joint-datagrams](joint-datagrams.md): All of an allocator's threads share one datagram with each server, and where the bytes go.
 - [shards-return](shards-return.md): Shards return to an allocator within seconds under any load, and a new owner does not wait for a lossy path.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
-- [concentrators](concentrators.md): Servers that pack their neighbours' datagrams, when they help, and runs of 1,000 and 4,000 servers.
+- [concentrators](concentrators.md): Servers that packed their neighbours' datagrams, why they were removed, and runs of 1,000 and 4,000 servers.
 - [frame-gap](frame-gap.md): A large region sends news quickly, unless CPU or the network is short, and why loss once kept a full network full.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
 - [rebalancing](rebalancing.md): When a share is worth moving. **Superseded** by [core](core.md).

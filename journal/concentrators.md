@@ -1,5 +1,7 @@
 # Concentrators
 
+**They were [removed](#removal) before any release had them.** `7a1c2e54` is the last commit with their code.
+
 ## The problem
 
 On [separate machines](shards-on-separate-machines.md), 1,000 servers filled each allocator's network with 45,000 to 79,000
@@ -75,8 +77,8 @@ are 12 s on 20 hosts, with 600,000 members and seed 990301, on the design that u
 So concentrators took a quarter off the datagrams, and **no gain in shortfall could be shown.** A concentrator on a host that
 stalls passes the stall to its cell.
 
-[The figures](../docs/performance.md#larger-regions) are from a second set, with the shipped design. Stolen time of each server
-host there, in %:
+A second set ran `c076d366`, nearly, at 4 Gbps with 300,000 groups and 15 million members, on seed 990401. The peak fell short by 2.5%, with a p99 of
+180 ms and an emptiest second of 32%. A zone's loss cost 16% of its second and 7% of the next. Stolen time of each server host there, in %:
 
 | run | |
 | --- | --- |
@@ -139,8 +141,11 @@ Each pair of builds ran in turn on 32 quiet cores, with seeds from 56311. No cap
 whenever its concentrator waits for a core. This was measured too late to change the code and test it again. Either a server must leave a concentrator that is slower than the direct
 path, or they should go. The last row suggests that something else, such as encryption, costs leases too.
 
-## What is left
+## Removal
 
-- Recalling the default slices by one message for each cell, and not one for each server.
-- A passenger has its own seal, stamp and frame fields, and crosses two hops. The region's control bytes rose from 37 to 99 MB/s.
-- An owner's time for an ask and a small region's control traffic are unchanged. One stream for each link is still the lead there.
+They gained only in the simulator: 0.57% against 1.39% on 1,000 servers, and a floor that held. Real regions showed a loss on one machine and no gain on many.
+A server that waits for a core is a bad hop for a whole cell, and no simulated server waited. A passenger also has its own seal, stamp and frame fields, and crosses
+two hops, so control traffic rose from 37 to 99 MB/s. Quick plans went with them, having shown no gain by themselves.
+
+Whoever tries again should put the hop on a machine that forwards no packets, and measure on hosts that steal nothing. Two leads need no hop: one message for many
+servers to recall the default slices, and one stream for each link.

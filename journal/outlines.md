@@ -84,7 +84,7 @@ The standby was a best case, as it left out the debts of cut slices.
 
 The last row was the first version. It meant to spare a burst several round trips. But every full cap is quiet at its start, so eleven busy caps stayed closed for half a second.
 
-Overdrafts were taken out again. `Outlines.Entry.overdraws` is left of them, and is neither written nor read.
+Overdrafts were taken out again.
 
 | not built | why not |
 | --- | --- |

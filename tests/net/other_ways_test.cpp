@@ -180,38 +180,6 @@ TEST_F(WithoutTcp, SoIsOneThatHasAnothersName) {
   EXPECT_TRUE(fetch());
 }
 
-TEST_F(TransportTest, AConcentratorCarriesSliceMessagesBothWays) {
-  const NodeId middle_id = server_id(7);
-  const std::unique_ptr<Transport> middle = open(middle_id);
-  left->set_address(middle_id, middle->address());
-  right->set_address(middle_id, middle->address());
-  middle->set_address(kLeft, left->address());
-  middle->set_address(kRight, right->address());
-  right->set_address(kLeft, left->address());
-  const auto cross = [&](Transport& from, NodeId to, std::uint32_t through) {
-    wire::Envelope message = slice_message();
-    message.mutable_slice()->set_concentrator(through);
-    arrivals.clear();
-    return run_until([&] {
-      from.send(to, message);
-      for (Transport* const transport : {left.get(), middle.get(), right.get()}) {
-        transport->deliver_waiting();
-        transport->flush();
-      }
-      return !arrivals.empty();
-    });
-  };
-  ASSERT_TRUE(cross(*left, kRight, middle_id.index + 1));
-  EXPECT_EQ(arrivals.front().from, kLeft);
-  const std::uint64_t passed_up = middle->counters().messages_sent;
-  EXPECT_GT(passed_up, 0);
-  ASSERT_TRUE(run_until([&] {
-    return cross(*right, kLeft, middle_id.index + 1) &&
-           std::ranges::count(arrivals, kRight, &Arrival::from) > 0;
-  }));
-  EXPECT_GT(middle->counters().messages_sent, passed_up);
-}
-
 TEST(RecalledNode, IsAlsoAskedAtTheRostersAddress) {
   const Endpoint home = Endpoint::loopback(1);
   const Endpoint away = Endpoint::parse("[::1]:1").value();

@@ -18,22 +18,6 @@ using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
 
-TEST_F(TransportTest, APassengerCarriesNoPassengers) {
-  // A bundle is queued if its Envelope begins with it, and is otherwise delivered at once.
-  const auto carrying = [](const std::string& frame) {
-    wire::Envelope message;
-    message.mutable_slice()->add_passengers(frame);
-    message.mutable_slice()->add_destinations(1);
-    return seal_packed(key_of('k'), kLeft, kRight,
-                       lease_message().SerializeAsString() + message.SerializeAsString());
-  };
-  const std::string inner = seal_frame(key_of('k'), kLeft, kRight, feed_message());
-  send_datagram(right->address(), carrying(carrying(inner)));
-  send_datagram(right->address(), carrying(seal_frame(key_of('k'), kLeft, kRight, lease_message())));
-  ASSERT_TRUE(receive(1));
-  EXPECT_TRUE(arrivals.front().message.has_lease());
-}
-
 TEST_F(TransportTest, APeerWithAnotherKeyIsNamedUntilThatIsMended) {
   right->set_address(kLeft, left->address());
   left->set_keys(key_of('x'));

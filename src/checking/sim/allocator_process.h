@@ -48,9 +48,6 @@ class AllocatorProcess final : public Process, private SliceHost {
   void observe(Instant now) override;
 
   void thaw() override;
-  [[nodiscard]] Processor* joining_processor() override {
-    return cores_.empty() ? processor() : &cores_[kReceivingThread].processor();
-  }
   [[nodiscard]] bool steer(NodeId from, const std::string& bytes) override;
 
   [[nodiscard]] SliceThreadId thread_count() const override {

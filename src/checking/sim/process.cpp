@@ -8,7 +8,6 @@
 
 #include "base/check.h"
 #include "net/frame.h"
-#include "net/peer_sessions.h"
 #include "sim/slice_entries.h"
 #include "wire/streams.h"
 
@@ -38,11 +37,11 @@ bool is_slice_message(const std::string& bytes) {
 
 }  // namespace
 
-void with_parsed(std::string_view bytes, absl::FunctionRef<void(const wire::Envelope&)> use) {
+void with_parsed(const std::string& bytes, absl::FunctionRef<void(const wire::Envelope&)> use) {
   alignas(std::max_align_t) std::array<char, 4096> room;
   google::protobuf::Arena arena(room.data(), room.size());
   auto* const message = google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
-  if (message->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) use(*message);
+  if (message->ParseFromString(bytes)) use(*message);
 }
 
 Process::Process(World& world, Network& network, Identity identity, std::vector<ReplicaEntry> seeds)
@@ -73,11 +72,6 @@ void Process::start() {
   state_ = State::kRunning;
   clock_ = draw_clock(world_);
   routes_ = {};
-  joiner_.emplace(identity_.name, [this](NodeId to, const wire::Envelope& message) {
-    if (Processor* const processor = joining_processor()) processor->count_message_later();
-    send_on(nullptr, to, message);
-  });
-  joiner_armed_for_ = kNever;
   last_senders_.clear();
   routes_changes_ = 0;
   if (world_.conditions.has_two_networks) paths_.emplace(std::bind_front(&Process::send_path_check, this));
@@ -205,11 +199,6 @@ void Process::handle_message(Instant now, NodeId from, const std::string& bytes)
   with_parsed(bytes, [&](const wire::Envelope& message) {
     if (paths_ && message.has_path_check()) return paths_->on_check(now, from, message.path_check());
     if (paths_) paths_->note_received(now, from, message);
-    const auto take = [&](NodeId sender, const wire::Envelope& inner, std::size_t) {
-      if (paths_) paths_->note_received(now, sender, inner);
-      receive(now, sender, inner);
-    };
-    if (unload(processor(), from, message, take)) return;
     if (message.has_telemetry() && companion) return companion->receive(now, from, message.telemetry());
     if (message.has_feed() && world_.now() < feed_lost_until) return;
     if (world_.now() >= log_slow_until || !message.consensus().has_append())
@@ -217,36 +206,6 @@ void Process::handle_message(Instant now, NodeId from, const std::string& bytes)
     const Duration delay = std::min(2 * (world_.now() - log_slow_from), log_slow_until - world_.now());
     world_.events.call_after(delay, [this, from, message] {
       post([this, from, message](Instant time) { receive(time, from, message); });
-    });
-  });
-}
-
-// As a sealed frame does, a passenger starts with its sender. The rest of the seal is only padding.
-bool Process::unload(Processor* processor, NodeId from, const wire::Envelope& message,
-                     absl::FunctionRef<void(NodeId, const wire::Envelope&, std::size_t)> use) {
-  if (message.slice().passengers().empty()) return false;
-  joiner_->receive(now(), from, message.slice(), [&](std::string_view sealed) {
-    if (sealed.size() < kSealedOverhead) return;
-    if (processor != nullptr) processor->count_passenger(0);
-    const auto byte = [&](std::size_t place) { return static_cast<std::uint8_t>(sealed[place]); };
-    const NodeId sender{byte(0) == 0 ? Role::kServer : Role::kAllocator,
-                        static_cast<std::uint16_t>((byte(1) << 8U | byte(2)) % kMaxNodeIndex)};
-    sealed.remove_prefix(kSealedOverhead);
-    with_parsed(sealed, [&](const wire::Envelope& inner) { use(sender, inner, sealed.size()); });
-  });
-  flush_joiner_in_time();
-  return true;
-}
-
-void Process::flush_joiner_in_time() {
-  const Instant due = joiner_->next_deadline();
-  if (due >= joiner_armed_for_) return;
-  joiner_armed_for_ = due;
-  world_.events.call_at(firing_time(std::max(due, now())), [this] {
-    post([this](Instant now) {
-      joiner_armed_for_ = kNever;
-      joiner_->flush(now);
-      flush_joiner_in_time();
     });
   });
 }
@@ -266,19 +225,10 @@ void Process::send_on(Processor* processor, NodeId to, const wire::Envelope& mes
   message.SerializeToString(&outgoing_);
   const std::size_t kind =
       (message.has_path_check() ? kMessageKinds.size() : static_cast<std::size_t>(message.body_case())) - 1;
-  if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);
-  if (message.slice().concentrator() != 0) {
-    std::string sealed{static_cast<char>(identity_.name.role), static_cast<char>(identity_.name.index >> 8U),
-                       static_cast<char>(identity_.name.index)};
-    sealed.resize(kSealedOverhead);
-    if (joiner_->carry(now(), to, message, sealed + outgoing_)) {
-      if (processor != nullptr) processor->count_passenger(outgoing_.size());
-      return flush_joiner_in_time();
-    }
-  }
   if (processor != nullptr) processor->count_message(message.has_slice() ? outgoing_.size() : 0);
   ++costs.messages.at(kind);
   costs.bytes.at(kind) += kIpAndUdpBytes + kFrameOverhead + outgoing_.size();
+  if (message.has_slice()) count_entries(message.slice(), world_.slice_traffic);
   if (world_.tracing_messages()) {
     world_.trace("{} -> {} {} {}", identity_.address, station->identity().address, kMessageKinds.at(kind),
                  outgoing_.size() > kLongestTracedMessage ? "(long)" : absl::BytesToHexString(outgoing_));

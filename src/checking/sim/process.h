@@ -17,14 +17,13 @@
 #include "sim/network.h"
 #include "sim/processor.h"
 #include "sim/world.h"
-#include "wire/joiner.h"
 #include "wire/outbox.h"
 #include "wire/paths.h"
 
 namespace tidegate::sim {
 
 // Calls `use` unless the bytes are no message.
-void with_parsed(std::string_view bytes, absl::FunctionRef<void(const wire::Envelope&)> use);
+void with_parsed(const std::string& bytes, absl::FunctionRef<void(const wire::Envelope&)> use);
 
 // Stands in for a daemon and its machine: the clock, the control socket, the timer and the signals. A
 // subclass holds the shipped node.
@@ -64,10 +63,6 @@ class Process : public Station, protected Outbox, private Sleeper {
   // For another of its threads, which runs on `processor` if that is not null.
   void send_on(Processor* processor, NodeId to, const wire::Envelope& message);
 
-  // Returns false if the message has no passengers. `processor` is that of the thread that has read it.
-  bool unload(Processor* processor, NodeId from, const wire::Envelope& message,
-              absl::FunctionRef<void(NodeId from, const wire::Envelope&, std::size_t bytes)> use);
-
   // When a timer that is set now for `deadline` fires.
   [[nodiscard]] virtual TrueTime firing_time(Instant deadline);
 
@@ -95,9 +90,6 @@ class Process : public Station, protected Outbox, private Sleeper {
 
   // Whether a slice message has gone to a thread other than the node's.
   [[nodiscard]] virtual bool steer(NodeId /*from*/, const std::string& /*bytes*/) { return false; }
-
-  // The core that pays for sending joined datagrams.
-  [[nodiscard]] virtual Processor* joining_processor() { return processor(); }
 
   // Follows each step of the event loop. It only looks.
   virtual void observe(Instant now) = 0;
@@ -129,7 +121,6 @@ class Process : public Station, protected Outbox, private Sleeper {
   void send(NodeId to, const wire::Envelope& message) final { send_on(processor(), to, message); }
   void wake(std::uint32_t tag) final;
   void stall_now_and_then();
-  void flush_joiner_in_time();
   [[nodiscard]] Processor::Lane lane_of(NodeId from, const std::string& bytes) const;
   void read_message(NodeId from, const std::string& bytes);
   void handle_message(Instant now, NodeId from, const std::string& bytes);
@@ -175,9 +166,6 @@ class Process : public Station, protected Outbox, private Sleeper {
   std::vector<Sender> last_senders_;  // By allocator.
   std::optional<Paths> paths_;        // With two networks.
   std::string outgoing_;
-
-  std::optional<Joiner> joiner_;
-  Instant joiner_armed_for_ = kNever;
 };
 
 }  // namespace tidegate::sim

@@ -50,7 +50,7 @@ void Processor::wake(std::uint32_t /*tag*/) {
 void Processor::run(Lane lane, const Work& work) {
   busy_ = true;
   if (lane >= Lane::kTimer && std::exchange(phase_, lane) != lane) phase_began_ = time_used_;
-  cost_ = code_time_.step + std::exchange(owed_, {});
+  cost_ = code_time_.step;
   const bool measured = code_time_.slowdown > 0;
   const Duration start = measured ? thread_time() : 0ns;
   work();

@@ -35,13 +35,6 @@ class Processor final : private Sleeper {
     cost_ += code_time_.message;
     count_slice_bytes(slice_bytes);
   }
-  // It is sealed or opened as a message is, but takes no system call.
-  void count_passenger(std::size_t slice_bytes) {
-    cost_ += code_time_.message / 5;
-    count_slice_bytes(slice_bytes);
-  }
-  // One that was sent between its steps. The next pays for it.
-  void count_message_later() { owed_ += code_time_.message; }
   void count_slice_bytes(std::size_t bytes) {
     cost_ += static_cast<std::int64_t>(bytes) * code_time_.slice_byte;
   }
@@ -76,7 +69,6 @@ class Processor final : private Sleeper {
   std::array<std::deque<Work>, 5> lanes_;
   bool busy_ = false;  // A step is under way, or a wake-up is set.
   Duration cost_{};
-  Duration owed_{};
   Duration time_used_{};
   TrueTime step_ends_ = -kForever;
   TrueTime free_at_ = -kForever;  // Later than that, if it has stalled.

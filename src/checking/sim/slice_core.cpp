@@ -26,14 +26,11 @@ void SliceCore::thaw() {
 void SliceCore::deliver(NodeId from, const std::string& bytes) {
   add(Processor::Lane::kOrdinary, [this, from, bytes](Instant now) {
     with_parsed(bytes, [&](const wire::Envelope& envelope) {
-      processor_.count_message(0);
-      const auto take = [&](NodeId sender, const wire::Envelope& inner, std::size_t own_bytes) {
-        for (const wire::SliceMessage& message : inner.slice().messages())  // Others cost their threads.
-          own_bytes -= work_->runs(message.shard()) ? 0 : message.ByteSizeLong();
-        processor_.count_slice_bytes(own_bytes);
-        work_->receive(now, sender, inner.slice());
-      };
-      if (!process_.unload(&processor_, from, envelope, take)) take(from, envelope, bytes.size());
+      std::size_t own_bytes = bytes.size();  // The others cost the thread that is handed them.
+      for (const wire::SliceMessage& message : envelope.slice().messages())
+        own_bytes -= work_->runs(message.shard()) ? 0 : message.ByteSizeLong();
+      processor_.count_message(own_bytes);
+      work_->receive(now, from, envelope.slice());
     });
     arm_timer(work_->next_deadline());
   });

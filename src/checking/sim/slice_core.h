@@ -24,7 +24,6 @@ class SliceCore final : public Outbox, private Sleeper {
   void wake_soon() { arm_timer(kLongAgo); }
   void stall(Duration length) { processor_.stall(length); }
   void share(SharedCores& cores, SharedCores::Priority priority) { processor_.share(cores, priority); }
-  [[nodiscard]] Processor& processor() { return processor_; }
   [[nodiscard]] Duration time_used() const { return processor_.time_used() - used_before_; }
 
  private:

@@ -42,9 +42,7 @@ void Account::inherit(Instant now, const KeptReserve& kept) {
 Instant Account::next_plan(Instant now) const {
   const std::ptrdiff_t servers =
       defaults_.has_claims_aside() ? std::ssize(fleet_.roster) : std::ssize(claims_);
-  // A plan for many servers costs much, but only an owner that is behind has to save that.
-  const Duration gap = std::clamp(tuning::kPlanTimePerServer * servers, tuning::kShortestFrameGap,
-                                  tuning::kCheapRoundTrip + tuning::kMoveRoundTrips * fleet_.backlog);
+  const Duration gap = std::max(tuning::kShortestFrameGap, tuning::kPlanTimePerServer * servers);
   if (has_news_) return cap_.planned_at + gap;
   Instant next = std::min({cap_.planned_at + 2 * kWindow, ledger_.next_change(cap_.planned_at),
                            pool_.next_plan(adviser_.has_advice())});

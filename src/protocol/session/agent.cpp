@@ -19,7 +19,6 @@ Agent::Agent(NodeId self, Policer& policer, Outbox& outbox, bool never_holds)
 void Agent::set_region(Instant now, const Region& region) {
   for (ShardAgent& shard : shards_) shard.set_region(region);
   knocker_.set_gap(frame_gap_of(region));
-  links_.set_cell(cell_of(region, self_));
   ladder_.set_region(now, region);
   policer_.tokens().set_level(region.level);
   for (ShardAgent& shard : shards_) shard.follow_owners_roster(now);
@@ -67,7 +66,6 @@ void Agent::note_way(Instant now, NodeId via, const wire::SliceBundle& bundle) {
 
 void Agent::receive(Instant now, const wire::SliceBundle& bundle) {
   if (bundle.server() != self_.index || now >= ladder_.terms().lease_until) return;
-  if (is_probe(bundle)) return links_.note_probe(now, bundle);
   ShardSet changed;
   for (const wire::SliceMessage& message : bundle.messages()) {
     if (message.shard() >= shards_.size()) continue;

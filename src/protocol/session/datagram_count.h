@@ -5,7 +5,6 @@
 #include <mutex>
 
 #include "base/published.h"
-#include "session/concentrators.h"
 #include "session/loss_gauge.h"
 
 namespace tidegate {
@@ -29,10 +28,6 @@ class DatagramCount {
 
   void note_loss(Instant now) { lossy_until_.set(now + tuning::kLossMemory); }
 
-  // The way that the datagrams take.
-  void set_concentrator(Concentrator concentrator) { concentrator_.update(concentrator); }
-  [[nodiscard]] Concentrator concentrator() const { return concentrator_.get(); }
-
   [[nodiscard]] double loss() const { return loss_.get(); }
   [[nodiscard]] bool has_lost_lately(Instant now) const { return now < lossy_until_.get(); }
 
@@ -44,7 +39,6 @@ class DatagramCount {
   // Every frame reads these, and on a sound path nothing writes them.
   alignas(64) Published<double> loss_;
   Published<Instant> lossy_until_{kLongAgo};
-  Published<Concentrator> concentrator_;
 };
 
 }  // namespace tidegate

@@ -22,48 +22,12 @@ void Link::hear(Instant now, const wire::SliceBundle& bundle, bool is_first_of_s
   heard_in_round_ = links_.round_;
   next_probe_ = kLongAgo;
   if (is_first_of_stream) path_.start_from(now, bundle);
-  if (path_.hear(now, bundle)) {
-    links_.backlog_.count(now, path_.delay());
-    choice_.note_answer(bundle.concentrator());
-    if (other_.role == Role::kServer) set_way(now, bundle.concentrator());
-  }
+  if (path_.hear(now, bundle)) links_.backlog_.count(now, path_.delay());
   is_lossy_ = path_.has_lost_lately(now);
 }
 
 void Link::note_answer(Instant now) {
-  if (const std::optional<Duration> round_trip = path_.note_answer())
-    gap_.note_answer(now, *round_trip, is_joined_);
-}
-
-Instant Link::doubt_at(const OrderedStream& stream) const {
-  if (stream.sent_ == 0 || stream.outgoing_.front().way == kDirect) return kNever;
-  return stream.outgoing_.front().last_sent + std::max(path_.slow_round_trip(), path_.last_round_trip()) +
-         std::max(tuning::kAcknowledgementDelay, whole_gap()) + tuning::kAcknowledgementDelay / 2;
-}
-
-// Where hops are slow, the gap is at its longest either way, and one more only adds delay. But a network that
-// is full is slow too, and that shows as loss.
-void Link::choose_way(Instant now) {
-  const bool may_join = route_ == other_ && (path_.is_quick() || is_lossy_);
-  const Concentrator chosen = choice_.get(now);
-  if (!may_join) choice_.give_up();
-  set_way(now, may_join ? chosen : kDirect);
-  bool has_doubt = choice_.could_be_better(now, path_.round_trip());
-  for (OrderedStream* const stream : busy_) has_doubt |= now >= doubt_at(*stream) && !stream->reroute(now);
-  if (!has_doubt || !may_join) return;
-  choice_.race(now, gap_, [&](Concentrator through) {
-    wire::Envelope probe;
-    links_.address(other_, *probe.mutable_slice());
-    probe.mutable_slice()->set_stamp(stamp_of(now));
-    probe.mutable_slice()->set_concentrator(through);
-    links_.outbox_.send(other_, probe);
-  });
-}
-
-void Link::set_way(Instant now, Concentrator through) {
-  path_.set_concentrator(through);
-  if (std::exchange(is_joined_, through != kDirect) == (through != kDirect)) return;
-  is_joined_ ? gap_.join(now) : gap_.go_direct(now, path_.round_trip());
+  if (const std::optional<Duration> round_trip = path_.note_answer()) gap_.note_answer(now, *round_trip);
 }
 
 bool Link::has_heard_since_sending(const OrderedStream& stream) const {
@@ -91,17 +55,12 @@ void Link::review() {
   awaits_review_ = false;
   news_due_ = kNever;
   Instant acknowledgement = kNever;
-  repeat_at_ = review_way_at_ = kNever;
+  repeat_at_ = kNever;
   std::erase_if(busy_, [&](OrderedStream* stream) {
     if (stream->sent_ < OrderedStream::kWindowFrames) news_due_ = std::min(news_due_, stream->due_);
     acknowledgement = std::min(acknowledgement, stream->acknowledge_at_);
     repeat_at_ = std::min(
         repeat_at_, std::max(stream->repeat_at_, has_heard_since_sending(*stream) ? kLongAgo : next_probe_));
-    if (const Instant doubt = doubt_at(*stream); doubt != kNever && other_.role == Role::kAllocator) {
-      const bool can_reroute = stream->outgoing_.front().way != path_.concentrator();
-      const Instant remedy = can_reroute ? kLongAgo : std::min(choice_.next_race(), choice_.result_at());
-      review_way_at_ = std::min(review_way_at_, std::max(doubt, remedy));
-    }
     stream->is_busy_ = stream->has_work();
     return !stream->is_busy_;
   });
@@ -115,15 +74,11 @@ void Link::review() {
   }
   // Joint frames are handed over early, so that they can ride with those of any thread.
   const bool hands_over = links_.sends_jointly_ && next_departure_ != kNever;
-  links_.wake(*this, hands_over ? kLongAgo : std::min({next_departure_, repeat_at_, review_way_at_}));
+  links_.wake(*this, hands_over ? kLongAgo : std::min(next_departure_, repeat_at_));
 }
 
 void Link::flush(Instant now) {
   if (links_.sends_jointly_) return hand_over(now);
-  if (other_.role == Role::kAllocator && (is_spaced() || is_joined_ || review_way_at_ != kNever)) {
-    choose_way(now);
-    if (now < std::min(next_departure_, repeat_at_) && links_.bundler_.bytes_added() == 0) return review();
-  }
   links_.bundler_.send(route_, gather(now, now), [&](wire::SliceBundle& bundle) {
     links_.address(other_, bundle);
     path_.label(now, bundle);
@@ -161,11 +116,6 @@ std::uint32_t Link::gather(Instant now, Instant leave_by) {
   for (OrderedStream* const stream : busy_) {
     const bool is_probe = probes && stream == first;
     if (is_probe || (now >= stream->repeat_at_ && has_heard_since_sending(*stream))) {
-      // Whatever else is wrong with a concentrator, no lease depends on one.
-      if (stream->outgoing_.front().frame().repeated()) {
-        choice_.give_up();
-        set_way(now, kDirect);
-      }
       stream->repeat(leave_by);
       has_lost = true;
     }
@@ -192,7 +142,6 @@ Link& Links::open(NodeId other, Duration round_trip, Duration longest_gap) {
   const auto [entry, is_new] = places_.try_emplace(other, links_.size());
   if (is_new) links_.push_back(std::make_unique<Link>(*this, other, links_.size()));
   Link& link = *links_[entry->second];
-  if (is_new) link.choice_.set_cell(cell_, self_, other);
   link.gap_.set_longest(longest_gap);
   if (link.streams_ == 0) {
     link.path_ =
@@ -201,19 +150,6 @@ Link& Links::open(NodeId other, Duration round_trip, Duration longest_gap) {
     link.departed_at_ = link.next_probe_ = kLongAgo;
   }
   return link;
-}
-
-void Links::set_cell(std::vector<Concentrator> cell) {
-  cell_ = std::move(cell);
-  for (const auto& link : links_) link->choice_.set_cell(cell_, self_, link->other_);
-}
-
-void Links::note_probe(Instant now, const wire::SliceBundle& probe) {
-  const auto found = places_.find(allocator_id(static_cast<std::uint16_t>(probe.owner())));
-  if (found == places_.end()) return;
-  Link& link = *links_[found->second];
-  link.choice_.note_probe(now, probe.concentrator(), instant_of(probe.stamp(), now));
-  link.review_later();
 }
 
 wire::SliceMessage& Links::post(NodeId other, NodeId route) { return posted_[{other, route}].emplace_back(); }

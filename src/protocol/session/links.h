@@ -11,7 +11,6 @@
 #include "base/timers.h"
 #include "session/backlog_gauge.h"
 #include "session/bundler.h"
-#include "session/concentrators.h"
 #include "session/frame_gap.h"
 #include "session/joint_sender.h"
 #include "session/path_gauge.h"
@@ -20,9 +19,6 @@ namespace tidegate {
 
 class Links;
 class OrderedStream;
-
-// Whether it only tests a way. See ConcentratorChoice.
-[[nodiscard]] inline bool is_probe(const wire::SliceBundle& bundle) { return bundle.messages().empty(); }
 
 // One end of all streams between a server and an allocator. Their frames leave together, in one datagram, and
 // are paced and timed as one. So many shards need no more datagrams than one.
@@ -70,15 +66,11 @@ class Link {
   void hand_over(Instant now);
   // Gives the Bundler all frames that are due, which will have left by `leave_by`. Returns how many copies.
   [[nodiscard]] std::uint32_t gather(Instant now, Instant leave_by);
-  // From then on, a server lacks the answer to a frame that it gave to a concentrator.
-  [[nodiscard]] Instant doubt_at(const OrderedStream& stream) const;
-  void choose_way(Instant now);
-  void set_way(Instant now, Concentrator through);
   [[nodiscard]] bool may_copy(Instant now);
   [[nodiscard]] bool has_heard_since_sending(const OrderedStream& stream) const;
 
   [[nodiscard]] Duration whole_gap() const;  // In a large region, and otherwise 0.
-  [[nodiscard]] bool is_spaced() const { return FrameGap::is_spaced(gap_.longest()); }
+  [[nodiscard]] bool is_spaced() const { return gap_.longest() > tuning::kAcknowledgementDelay; }
   // The other end may have another gap, so timeouts allow for this much more.
   [[nodiscard]] Duration leeway() const { return is_spaced() ? gap_.longest() : 0s; }
 
@@ -88,8 +80,6 @@ class Link {
   NodeId route_ = other_;
   FrameGap gap_;
   PathGauge path_;
-  ConcentratorChoice choice_;  // A server's. An allocator answers by the way that it last heard.
-  bool is_joined_ = false;     // As far as this thread knows, it uses a concentrator.
   std::size_t streams_ = 0;
   std::vector<OrderedStream*> busy_;
   bool awaits_review_ = false;
@@ -103,8 +93,7 @@ class Link {
   Instant news_due_ = kNever;  // The earliest of the streams', at the last review.
   Instant next_departure_ = kNever;
   Instant repeat_at_ = kNever;
-  Instant review_way_at_ = kNever;
-  Instant wake_at_ = kNever;  // The earliest of those three.
+  Instant wake_at_ = kNever;  // The earlier of those two.
 };
 
 // All links of a server, or of one thread of an allocator. It must outlive their streams. Idle ones cost no
@@ -113,7 +102,7 @@ class Links {
  public:
   enum class Sending : std::uint8_t { kAlone, kJointly };
 
-  Links(NodeId self, Outbox& outbox) : self_(self), outbox_(outbox), bundler_(outbox) {}
+  Links(NodeId self, Outbox& outbox) : self_(self), bundler_(outbox) {}
   Links(const Links&) = delete;
   Links& operator=(const Links&) = delete;
 
@@ -125,10 +114,6 @@ class Links {
 
   // For a new stream. If the link has no other, it forgets its path, and starts from this `round_trip`.
   [[nodiscard]] Link& open(NodeId other, Duration round_trip, Duration longest_gap = {});
-
-  // On a server. See ConcentratorChoice.
-  void set_cell(std::vector<Concentrator> cell);
-  void note_probe(Instant now, const wire::SliceBundle& probe);
 
   // Adds a message that belongs to no stream. It leaves once, with the next flush().
   wire::SliceMessage& post(NodeId other, NodeId route);
@@ -152,9 +137,7 @@ class Links {
   void wake(Link& link, Instant at);
 
   NodeId self_;
-  Outbox& outbox_;
   Bundler bundler_;
-  std::vector<Concentrator> cell_;
   JointSender* joint_ = nullptr;
   bool sends_jointly_ = false;
   std::uint64_t round_ = 1;  // Each flush() ends one.

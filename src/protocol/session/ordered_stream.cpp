@@ -117,14 +117,6 @@ void OrderedStream::repeat(Instant now) {
   repeat_at_ = now + timeout();
 }
 
-bool OrderedStream::reroute(Instant now) {
-  const Concentrator way = link_->path().concentrator();
-  if (outgoing_.front().way == way) return false;
-  for (std::size_t i = 0; i < sent_ && outgoing_[i].way != way; ++i) send(now, outgoing_[i]);
-  repeat_at_ = now + timeout();
-  return true;
-}
-
 bool OrderedStream::flush(Instant now) {
   const bool has_first = acknowledged() + sent_ == 0 && !drained();
   for (; sent_ < std::min(outgoing_.size(), kWindowFrames); ++sent_) {
@@ -139,7 +131,6 @@ bool OrderedStream::flush(Instant now) {
 
 void OrderedStream::send(Instant now, Outgoing& outgoing) {
   outgoing.last_sent = now;
-  outgoing.way = link_->path().concentrator();
   __builtin_prefetch(outgoing.message->batch.answers().data());
   label(outgoing.message->whole);
   link_->links_.bundler_.add(outgoing.message->whole);

@@ -80,7 +80,6 @@ class OrderedStream {
     std::unique_ptr<BatchMessage> message;
     Instant first_sent;
     Instant last_sent;
-    Concentrator way = kDirect;  // That it last took.
 
     [[nodiscard]] wire::SliceFrame& frame() const { return message->frame; }
   };
@@ -89,9 +88,6 @@ class OrderedStream {
   // acknowledgement. flush() returns whether the stream's first frame is among them.
   void repeat(Instant now);
   bool flush(Instant now);
-  // Sends the frames again that took another way than the link's, unless the oldest did not. A dead
-  // concentrator is no lossy path, so they do not count as repeats.
-  bool reroute(Instant now);
   void send(Instant now, Outgoing& outgoing);
   void label(wire::SliceMessage& message);
   bool acknowledge(Instant now, const wire::SliceFrame& frame);  // Returns whether that is news.

@@ -7,13 +7,6 @@
 
 namespace tidegate {
 
-// Each of the link's shards passes on the same figure. One stall counts for little.
-void PathGauge::set_clear_round_trip(Duration round_trip) {
-  if (std::exchange(clear_round_trip_, round_trip) == round_trip) return;
-  usual_clear_round_trip_ +=
-      (std::min(round_trip, 2 * tuning::kCheapRoundTrip) - usual_clear_round_trip_) / 8;
-}
-
 void PathGauge::start_from(Instant now, const wire::SliceBundle& bundle) {
   heard_ = {bundle.stamp(), now};
   count_->start_from(bundle.number());
@@ -62,7 +55,6 @@ void PathGauge::label(Instant now, wire::SliceBundle& bundle) {
   if (heard_) bundle.set_echo(heard_->reading(now));
   bundle.set_lost(lost(now));
   bundle.set_number(count_->next_number());
-  bundle.set_concentrator(concentrator());
   if (clear_round_trip_) bundle.set_more_copies(copies_ - 1);
 }
 

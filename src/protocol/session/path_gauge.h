@@ -22,10 +22,7 @@ class PathGauge {
       : round_trip_(round_trip), spread_(round_trip / 4), count_(std::move(count)) {}
 
   // The round trip without any backlog. The end that knows it chooses the number of copies for both.
-  void set_clear_round_trip(Duration round_trip);
-
-  // Whether that is usually short. It is long on a long path, and on a machine that is short of CPU.
-  [[nodiscard]] bool is_quick() const { return usual_clear_round_trip_ <= tuning::kCheapRoundTrip; }
+  void set_clear_round_trip(Duration round_trip) { clear_round_trip_ = round_trip; }
 
   // The other end may have started its clock and its numbers anew, with this datagram.
   void start_from(Instant now, const wire::SliceBundle& bundle);
@@ -42,9 +39,6 @@ class PathGauge {
   // path that loses some gets each several times.
   void choose_copies(Instant now, bool may_copy);
   [[nodiscard]] std::uint32_t copies() const { return copies_; }
-
-  void set_concentrator(Concentrator concentrator) { count_->set_concentrator(concentrator); }
-  [[nodiscard]] Concentrator concentrator() const { return count_->concentrator(); }
 
   // Call it once for each datagram, copies included.
   void label(Instant now, wire::SliceBundle& bundle);
@@ -102,7 +96,6 @@ class PathGauge {
   Duration delay_{};
   Instant delay_measured_at_ = kLongAgo;
   std::optional<Duration> clear_round_trip_;
-  Duration usual_clear_round_trip_{};
   lease::FadingPeak lateness_{kLongAgo, 100ms};
 
   std::shared_ptr<DatagramCount> count_;

@@ -11,6 +11,11 @@
 
 namespace tidegate {
 
+// The longest gap between a server's news. With it, an owner gets as many frames whatever the region's size.
+[[nodiscard]] inline Duration frame_gap_of(const Region& region) {
+  return std::max(tuning::kShortestFrameGap, tuning::kFrameGapPerServer * std::ssize(region.servers));
+}
+
 struct AgentStats {
   std::uint64_t demand_entries = 0;  // Reports and holdings.
   std::uint64_t token_requests = 0;

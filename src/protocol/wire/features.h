@@ -40,7 +40,4 @@ inline constexpr Feature kSealedTraffic{kThirdLevel};
 // The outage policy `keep-slices`, which the release before would save as `stop`.
 inline constexpr Feature kKeptSlices{kThirdLevel};
 
-// A large region's slice datagrams go by way of servers that join them.
-inline constexpr Feature kConcentrators{kThirdLevel};
-
 }  // namespace tidegate

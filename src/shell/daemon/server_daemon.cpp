@@ -59,9 +59,8 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLi
       }
     }
     Instant now = local_now();
-    Instant rested = port.rest_until(woke, frame_gap_of(host.node().region()));
-    if (host.concentrates(now)) rested = std::min(rested, woke + Joiner::kGap / 2);
-    if (now < std::min(due, rested)) {
+    if (const Instant rested = port.rest_until(woke, frame_gap_of(host.node().region()));
+        now < std::min(due, rested)) {
       host.loop().sleep_until(rested);
       now = local_now();
       port.note_oversleep(now - rested);

@@ -73,9 +73,6 @@ class ServerHost {
     copy_feed_ = std::move(take);
   }
   [[nodiscard]] Outbox& outbox() { return outbox_; }
-  [[nodiscard]] bool concentrates(Instant now) const {
-    return control_ && control_->transport().concentrates(now);
-  }
   [[nodiscard]] const Keyring& keys() const {
     return control_ ? control_->transport().keys() : keys_->contents();
   }

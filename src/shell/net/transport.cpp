@@ -131,7 +131,6 @@ absl::StatusOr<std::unique_ptr<Transport>> Transport::open_branch(EventLoop& loo
   has_branches_ = true;
   brief_branches();
   auto branch = std::make_unique<Transport>(loop, options_, std::move(receiver), std::move(sockets), this);
-  branch->joiner_.share_with(joiner_);
   branch->follow_trunk();
   return branch;
 }
@@ -281,7 +280,6 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
   const std::size_t size = payload.size();
   if (is_urgent(message) && size <= kLongestDatagramPayload + kLongestStamp) {
     if (std::optional<std::string> frame = sessions_->seal(now, to, std::move(payload))) {
-      if (joiner_.carry(now, to, message, *frame)) return;
       if (route->perhaps) queue_datagram(*route->perhaps, *frame);
       if (route->second && (path.copies(message) || is_hello(*frame)))
         send_datagram(1 - path.datagrams, to, *route, *frame);
@@ -335,7 +333,6 @@ void Transport::flush() {
   if (trunk_ == nullptr) sessions_->set_level(local_now(), level_from_wire(stamp().level()));
   brief_branches();
   follow_trunk();
-  joiner_.flush(local_now());
   flush_datagrams();
   stream_sender_.flush();
 }
@@ -407,7 +404,6 @@ void Transport::deliver_waiting(Duration longest) {
 void Transport::deliver_for_a_turn() {
   const Instant start = local_now();
   parcels_.tick(start);
-  joiner_.flush(start);
   while (slow_reminders_.first_time() <= start) {
     const FrameQueue::Entry due = slow_reminders_.pop();
     if (wire::Envelope reminder; reminder.ParseFromString(due.payload)) transmit(due.sender, reminder);
@@ -433,14 +429,6 @@ void Transport::deliver(const Frame& frame) {
   wire::Envelope& message = *google::protobuf::Arena::CreateMessage<wire::Envelope>(&arena);
   if (!frame.parse(message)) {
     ++counters_.messages_refused;
-    return;
-  }
-  if (!message.slice().passengers().empty()) {
-    if (std::exchange(is_in_parcel_, true)) return;  // These could nest as parcels could.
-    const Instant now = local_now();
-    joiner_.receive(now, frame.sender, message.slice(),
-                    [&](std::string_view bytes) { take_datagram(bytes, now); });
-    is_in_parcel_ = false;
     return;
   }
   ++counters_.messages_received;

@@ -30,7 +30,6 @@
 #include "net/stream_listener.h"
 #include "net/stream_sender.h"
 #include "net/version_watch.h"
-#include "wire/joiner.h"
 #include "wire/outbox.h"
 #include "wire/paths.h"
 
@@ -135,11 +134,8 @@ class Transport final : public Outbox {
   void deliver_waiting(Duration longest = kTurnLength);
   [[nodiscard]] Instant next_deadline() const {
     return std::min({slices_.first_time(), delayed_.first_time(), unopened_.first_time(),
-                     slow_reminders_.first_time(), parcels_.next_deadline(), paths_.next_deadline(),
-                     joiner_.next_deadline()});
+                     slow_reminders_.first_time(), parcels_.next_deadline(), paths_.next_deadline()});
   }
-
-  [[nodiscard]] bool concentrates(Instant now) const { return joiner_.is_in_use(now); }
 
   // On a server, any thread can see at little cost whether a reminder has come that is not yet delivered. The
   // loop reads that socket too.
@@ -241,7 +237,6 @@ class Transport final : public Outbox {
   std::array<std::optional<StreamListener>, kNetworks> stream_listeners_;
   Parcels parcels_;
   bool is_in_parcel_ = false;
-  Joiner joiner_{options_.self, std::bind_front(&Transport::transmit, this)};
   std::set<NodeId> bypassing_;  // Those whose last message of the feed was a datagram.
   std::map<NodeId, Questions> unanswered_;
 

@@ -25,7 +25,6 @@ wire::SliceBundle& Parcel::add_part(NodeId from, const wire::SliceBundle& whole)
   part.set_lost(whole.lost());
   part.set_number(whole.number());
   part.set_more_copies(whole.more_copies());
-  part.set_concentrator(whole.concentrator());
   parts_.push_back({from, &part});
   return part;
 }

@@ -25,15 +25,12 @@ void SliceThread::receive(Instant now, NodeId from, const wire::SliceBundle& bun
       (from_server && from.index != bundle.server()))
     return;
   const NodeId owner = allocator_id(static_cast<std::uint16_t>(bundle.owner()));
-  const auto pass_to = [&](NodeId next) {
+  if (owner == self_) {
+    distribute(now, from, bundle);
+  } else if (from_server || from == owner) {
     wire::Envelope envelope;
     *envelope.mutable_slice() = bundle;
-    outbox_.send(next, envelope);
-  };
-  if (owner == self_) {
-    from_server&& is_probe(bundle) ? pass_to(from) : distribute(now, from, bundle);
-  } else if (from_server || from == owner) {
-    pass_to(from_server ? owner : server_id(static_cast<std::uint16_t>(bundle.server())));
+    outbox_.send(from_server ? owner : server_id(static_cast<std::uint16_t>(bundle.server())), envelope);
   }
 }
 
