@@ -37,7 +37,7 @@ http::Response plain_answer(bool good, std::string_view text) {
 }  // namespace
 
 absl::Status ServerHost::start(const RegionFile& file, const Faults* faults, Sockets given) {
-  const bool owns_disk = !given.health;
+  const bool owns_disk = !given.holds_disk;
   TIDEGATE_ASSIGN(const RegionFile::Server entry, file.server(self_));
   TIDEGATE_TRY(make_private_directory(file.directory_of(self_)));
   TIDEGATE_ASSIGN(control_,
@@ -58,7 +58,7 @@ absl::Status ServerHost::start(const RegionFile& file, const Faults* faults, Soc
   control_->transport().set_stamper(std::bind_front(&ServerNode::stamp, &*node_));
   start_monitor(file, owns_disk);
   if (given.was_ready) {
-    ready_ = true;
+    ready_ = passes_for_ready_ = true;
     last_flush_ = local_now();
     passes_for_ready_until_ = local_now() + kStuckAfter;
   }
@@ -182,8 +182,8 @@ absl::Status ServerHost::open_health_port(const std::string& address, const Fd& 
     if (has_failed_) return reply(plain_answer(false, message_of(node_->failure())));
     if (withdrawing_) return reply(plain_answer(false, "stopping"));
     const char* const duty = missed_duty_;
-    reply(duty != nullptr ? plain_answer(false, duty)
-                          : plain_answer(ready_ && alive(), to_string(lease_state_)));
+    if (duty != nullptr) return reply(plain_answer(false, duty));
+    reply(plain_answer(ready_ && alive(), passes_for_ready_ ? "handing over" : to_string(lease_state_)));
   };
   http::Router router;
   router.add({"GET", "/healthz", http::Access::kPublic, health});
@@ -267,8 +267,9 @@ Instant ServerHost::flush() {
   const std::uint64_t revocations = status_.counters.revocations;
   status_ = node_->status(now);
   if (status_.counters.revocations != revocations) monitor_->note_pause();
-  if (status_.ready) passes_for_ready_until_ = kLongAgo;
-  status_.ready |= now < passes_for_ready_until_;
+  if (status_.ready) passes_for_ready_until_ = expects_successor_ ? now + kStuckAfter : kLongAgo;
+  passes_for_ready_ = !status_.ready && now < passes_for_ready_until_;
+  status_.ready |= passes_for_ready_;
   if (status_.lease_state != lease_state_ || status_.ready != ready_) {
     spdlog::info("{}, {}", to_string(status_.lease_state), status_.ready ? "ready" : "not ready");
     lease_state_ = status_.lease_state;

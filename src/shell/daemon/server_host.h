@@ -37,18 +37,18 @@ class ServerHost {
     std::atomic<RecordMark>* recorded = nullptr;  // As in MonitorHost.
   };
 
-  // Those of a process that has not stopped in order.
+  // The last process's. One that has stopped in order leaves only `health`.
   struct Sockets {
     Transport::Sockets control;
     Fd health;
-    bool was_ready;  // Routers are told no other until this process has had its chance.
+    bool was_ready;   // Routers are told no other until this process has had its chance.
+    bool holds_disk;  // Until own_disk().
   };
 
   ServerHost(NodeId self, Options options)
       : self_(self), options_(options), counters_(std::max<std::size_t>(1, options.workers)) {}
 
-  // `faults` is null outside a loopback cluster. With the last process's sockets, it leaves the disk to that
-  // until own_disk().
+  // `faults` is null outside a loopback cluster.
   [[nodiscard]] absl::Status start(const RegionFile& file, const Faults* faults, Sockets given = {});
   void own_disk();
 
@@ -64,6 +64,9 @@ class ServerHost {
   // After start(), for a handover that the caller has taken. Otherwise start() looks for one.
   void inherit(const store::TakenHandover& handover);
   void inherit(const Will& will);
+
+  // A successor is about to take over, so routers are not to hear that this process stops.
+  void expect_successor() { expects_successor_ = true; }
 
   // For the health port: the process that is ready to take over, or 0.
   void show_standby(pid_t process) { standby_ = process; }
@@ -167,7 +170,8 @@ class ServerHost {
   std::optional<ServerNode> node_;
   ServerStatus status_;
   Instant deadline_ = kLongAgo;
-  Instant passes_for_ready_until_ = kLongAgo;  // After a takeover, so that no route is withdrawn.
+  Instant passes_for_ready_until_ = kLongAgo;  // Around a handover, so that no route is withdrawn.
+  bool expects_successor_ = false;
   bool leaving_ = false;
   bool finishing_ = false;  // The node has left, and its usage is being handed in.
   bool has_left_ = false;
@@ -177,6 +181,7 @@ class ServerHost {
   std::atomic<Instant> last_flush_ = kLongAgo;
   std::atomic<LeaseState> lease_state_ = LeaseState::kStarting;
   std::atomic<bool> ready_ = false;
+  std::atomic<bool> passes_for_ready_ = false;
   std::atomic<bool> withdrawing_ = false;
   std::atomic<bool> has_failed_ = false;  // The node's failure() does not change after this.
   std::atomic<const char*> missed_duty_ = nullptr;

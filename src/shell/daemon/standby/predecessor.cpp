@@ -153,6 +153,7 @@ absl::StatusOr<bool> Predecessor::outlast(const RegionFile& file, const RegionFi
   if (!has_ended || (service_.is_standby() && (!estate_ || estate_->stops_in_order))) return false;
   if (estate_ && estate_->stops_in_order) {
     estate_ = {};
+    if (has_asked_) health_ = std::move(belongings_[kHealthListener]);
     belongings_.clear();
   }
   // It has passed on every change that it had applied.
@@ -167,6 +168,7 @@ absl::Status Predecessor::ask_to_stop(const RegionFile& file, const RegionFile::
   // On trial, this process needs only the table.
   if (gives_up_at_ != kNever && !(file.trial && is_fed_)) return absl::OkStatus();
   service_.become_main();
+  was_ready_ = estate_ && estate_->estate.is_ready;
   has_asked_ = write(line_, {.kind = Header::kStop});
   return absl::OkStatus();
 }
@@ -244,7 +246,7 @@ Will Predecessor::read_will_from(DataPlane& plane) const {
 }
 
 absl::Status Predecessor::start(const RegionFile& file, ServerHost& host, const Faults* faults) {
-  if (!estate_) return host.start(file, faults);
+  if (!estate_) return host.start(file, faults, {.health = std::move(health_), .was_ready = was_ready_});
   const Estate& estate = estate_->estate;
   const bool has_handover =
       estate.can_hand_over && its_now() < estate.noted_at.load() + kLeaseLength + kGraceLength;
@@ -253,9 +255,11 @@ absl::Status Predecessor::start(const RegionFile& file, ServerHost& host, const 
   Transport::Sockets control{ControlSockets::pick(sockets, Endpoint::of_socket(sockets[0].get()))};
   if (second_control_) control[1] = ControlSockets::pick(sockets, *second_control_);
   belongings_.resize(kControlListener);
-  return host.start(
-      file, faults,
-      {std::move(control), std::move(belongings_[kHealthListener]), estate.is_ready && has_handover});
+  return host.start(file, faults,
+                    {.control = std::move(control),
+                     .health = std::move(belongings_[kHealthListener]),
+                     .was_ready = estate.is_ready && has_handover,
+                     .holds_disk = true});
 }
 
 std::jthread Predecessor::inherit(ServerHost& host, DataPlane& plane) {

@@ -73,6 +73,8 @@ class Predecessor final : public Outbox {
   bool is_there_ = true;
   bool is_fed_ = false;
   bool has_asked_ = false;  // To stop.
+  bool was_ready_ = false;  // When it was asked.
+  Fd health_;               // The port of one that has then stopped in order.
   std::optional<std::pair<std::uint64_t, std::uint32_t>> last_request_;
 
   SharedEstate estate_;  // Empty unless this process can take over at any moment.

@@ -122,6 +122,7 @@ void SuccessorPort::take(const Message& message) {
     write(successor_, {.kind = Header::kOtherRelease});
   } else if (kind == Header::kStop) {
     is_asked_to_stop_ = true;
+    host_.expect_successor();
   } else if (kind == Header::kKeyProof) {
     const bool is_authentic = open_frame(host_.keys(), entry_.id, message.body).has_value();
     write(successor_, {.kind = Header::kKeyProof},
