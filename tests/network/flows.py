@@ -1,5 +1,6 @@
 """Traffic through an attached router, and measures of what arrives."""
 import bisect
+import collections
 import ipaddress
 import json
 import multiprocessing
@@ -173,6 +174,14 @@ def fullest_second(*flows, since=0.0):
     """In bits."""
     times = sorted(at for flow in flows for at in flow.times if at >= since)
     return 8 * LENGTH * max((bisect.bisect(times, at + 1) - i for i, at in enumerate(times)), default=0)
+
+
+def course_of(*flows):
+    """For a failure's message: how many packets arrived in each tenth of a second."""
+    times = [at for flow in flows for at in flow.times]
+    first = min(times, default=0)
+    tenths = collections.Counter(int(10 * (at - first)) for at in times)
+    return f"tenths from {first:.2f}: {[tenths[tenth] for tenth in range(max(tenths, default=0) + 1)]}"
 
 
 def answers(host, address):

@@ -6,7 +6,7 @@ import unittest.mock
 
 from attached_router import AttachedRouter
 from conversation import Conversation
-from flows import LENGTH, STRICT, fullest_second
+from flows import LENGTH, STRICT, course_of, fullest_second
 from host import floor
 from layouts import Scene
 from network import eventually
@@ -170,7 +170,8 @@ class Judge(RouterTest):
 
     def expect_the_cap(self):
         fullest = [fullest_second(direction) / cap for direction, cap in self.caps()]
-        self.assertLessEqual(max(fullest), STRICT, f"the fullest seconds up and down: {fullest}")
+        self.assertLessEqual(max(fullest), STRICT, f"the fullest seconds up and down: {fullest}, "
+                             f"{[course_of(direction) for direction in self.talk.directions]}")
 
     def expect_the_exact_bill(self):
         def arrived():

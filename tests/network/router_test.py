@@ -11,7 +11,7 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, AttachedRouter
-from flows import CAP, LENGTH, STRICT, Flow, answers, fullest_second
+from flows import CAP, LENGTH, STRICT, Flow, answers, course_of, fullest_second
 from host import floor
 from network import eventually
 
@@ -91,7 +91,7 @@ class RouterTest(unittest.TestCase):
         self.assertEqual(self.billed(direction, group), arrived)
 
     def expect_full_cap(self, *flows, cap=CAP, since=0.0):
-        self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap)
+        self.assertLessEqual(fullest_second(*flows, since=since), STRICT * cap, course_of(*flows))
         with floor(self):
             self.assertGreater(fullest_second(*flows, since=since), 0.8 * cap)
         for flow in flows:
