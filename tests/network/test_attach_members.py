@@ -3,16 +3,20 @@
 Usage: test_attach_members.py TIDEGATE_PROGRAM [TEST]
 """
 import json
+import signal
+import socket
 import struct
 import sys
 import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
-from flows import CAP, STRICT, Flow, OffloadedFlow, answers, fullest_second
+from flows import CAP, STRICT, Flow, OffloadedFlow, answers, fullest_second, socket_on
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from wiring import count_forwarded
+
+STRANGER = "198.51.100.3"  # In no group.
 
 
 class BetweenMembers(RouterTest):
@@ -33,6 +37,23 @@ class BetweenMembers(RouterTest):
         self.expect_order(flow)
         self.expect_bill("ingress", flow, group="shop")
         eventually(lambda: self.billed("egress") == crossed(), 20)
+
+    def test_packets_that_have_waited_for_the_destination_do_not_pass_the_sources_cap(self):
+        """They have paid it, and leave on top of later ones once the other cap has a slice."""
+        self.lay_members("20Mbps", "24Mbps")
+        run(f"ip address add {STRANGER}/24 dev eth0", "internet")
+        self.assertTrue(all(answers("router", address) for address in (STRANGER, OUTSIDE[0])))
+        ends = ("customer", MEMBERS[0]), ("internet", "0.0.0.0")
+        flow = Flow(MEMBERS[0], 2 * CAP, sockets=[socket_on(*end, socket.SOCK_DGRAM) for end in ends])
+        flow.target = (STRANGER, flow.target[1])
+        with flow:
+            time.sleep(1.5)
+            self.router.nodes["a0"].send_signal(signal.SIGSTOP)
+            flow.target = (OUTSIDE[0], flow.target[1])
+            time.sleep(0.08)
+            self.router.nodes["a0"].send_signal(signal.SIGCONT)
+            time.sleep(1.5)
+        self.expect_full_cap(flow)
 
     def test_packets_keep_their_order_when_the_first_have_waited_for_arp(self):
         self.lay_members("20Mbps", "10Gbps")

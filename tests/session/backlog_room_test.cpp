@@ -49,6 +49,19 @@ TEST_F(BacklogRoom, CostsAFullCapNothingAfterASecond) {
   EXPECT_GT(slice(0), 0.98);
 }
 
+TEST_F(BacklogRoom, IsKeptForASecondAfterPacketsHaveWaitedForAnotherCap) {
+  queue_ = {};
+  servers[0].packet = 10'000;
+  watch(3s);
+  gates().queued().note_delayed(gates(), kCap, /*bytes=*/5e5);
+  for (int i = 0; i < 10; ++i) {
+    watch(100ms);
+    EXPECT_LE(slice(0) + slice(1), 0.95);
+  }
+  watch(500ms);
+  EXPECT_GT(slice(0), 0.98);
+}
+
 TEST_F(BacklogRoom, EndsIfTheBacklogOutgrowsIt) {
   servers[0].packet = 4500;
   queue_.bytes = 2e6;

@@ -68,6 +68,9 @@ class KernelPath : public KernelCredit {
   [[nodiscard]] virtual bool is_held_up() const = 0;
   [[nodiscard]] virtual KernelQueue queue_of(CapId cap) const = 0;
 
+  // Visits the caps whose packets have lately paid them and then waited for another cap.
+  virtual void take_second_waits(Instant now, absl::FunctionRef<void(CapId, double most_bytes)> visit) = 0;
+
   // These keep, in memory that outlives the daemon, what its successor needs to bill the traffic that was
   // never collected: whose each slot is, how many of a cap's forwarded() bytes have been collected, and when
   // all caps' were.

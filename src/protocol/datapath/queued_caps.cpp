@@ -28,6 +28,9 @@ constexpr double kUnreportedSeconds = 0.05;
   return std::min({gate->demand.rate() / cap, gate->slice_is_all ? slice : 1, 1.0});
 }
 
+// On all servers together, that fits in the promised 1%.
+[[nodiscard]] Share negligible_backlog(const GateTable& gates) { return gates.ladder().even / 400; }
+
 [[nodiscard]] bool owner_sees_room(const GateTable& gates, const Gate& gate) {
   return gates.has_pool(gate) && gate.fairness == Fairness{};
 }
@@ -72,9 +75,11 @@ void QueuedCaps::Entry::follow(Instant now, double rate, const KernelQueue& queu
   // Their rate may never have been measured, and the packet path may know of no debt for them.
   const double before_cut = is_old && queue.oldest < cut_at ? queue.own_bytes / cap_bytes : 0;
   const double backlog = std::min(queue.bytes / cap_bytes, queue.seconds * highest);
-  peaks[0] = {.rate = std::max(peaks[0].rate, highest),
-              .backlog = std::max({peaks[0].backlog, backlog, before_cut}),
-              .never_repaid = std::max({peaks[0].never_repaid, backlog * (1 - queue.repaid), before_cut})};
+  const double delayed = std::exchange(delayed_bytes, 0) / cap_bytes;
+  peaks[0] = {
+      .rate = std::max(peaks[0].rate, highest),
+      .backlog = std::max({peaks[0].backlog, backlog + delayed, before_cut}),
+      .never_repaid = std::max({peaks[0].never_repaid, backlog * (1 - queue.repaid) + delayed, before_cut})};
   is_stalled = queue.is_stalled(now);
 }
 
@@ -106,13 +111,22 @@ QueueReserve QueuedCaps::Entry::reserve(double rate, double margin, Share neglig
           .bytes = {bytes_of(most), bytes_of(backlog), is_stalled}};
 }
 
+void QueuedCaps::note_delayed(const GateTable& gates, CapId cap, double bytes) {
+  const Gate* const gate = gates.find(cap);
+  if (gate == nullptr || is_quiet(*gate) ||
+      bytes <= bytes_per_second(negligible_backlog(gates), gate->allowance.cap()))
+    return;
+  double& most = entries_[cap].delayed_bytes;
+  most = std::max(most, bytes);
+}
+
 void QueuedCaps::follow(Instant now, const GateTable& gates, bool is_held_up,
                         absl::FunctionRef<KernelQueue(CapId)> queue_of,
                         absl::FunctionRef<void(CapId)> has_news) {
   is_held_up_ = is_held_up;
   if (entries_.empty() || now < looked_at_ + kLookGap + kGapForEachCap * std::ssize(entries_)) return;
   looked_at_ = now;
-  negligible_ = gates.ladder().even / 400;  // On all servers together, that fits in the promised 1%.
+  negligible_ = negligible_backlog(gates);
   const bool step_is_over = now >= next_step_;
   if (step_is_over) next_step_ = now + kWindow / kSteps;
   absl::erase_if(entries_, [&](auto& item) {

@@ -27,6 +27,9 @@ class QueuedCaps {
     if (is_held_up_) entries_[cap].cut_at = now;
   }
 
+  // So many bytes of the cap have waited at once, outside any kernel queue, and nothing makes up for them.
+  void note_delayed(const GateTable& gates, CapId cap, double bytes);
+
   // Call it every few milliseconds. It calls `has_news` for each cap whose report is out of date.
   void follow(Instant now, const GateTable& gates, bool is_held_up,
               absl::FunctionRef<KernelQueue(CapId)> queue_of, absl::FunctionRef<void(CapId)> has_news);
@@ -63,7 +66,8 @@ class QueuedCaps {
     double feed = 1;                       // The part of the cap's traffic that goes into the queue.
     std::optional<KernelQueue::Counts> counts;
     Instant cut_at = kLongAgo;
-    double cap_bytes = 0;  // In a second.
+    double cap_bytes = 0;      // In a second.
+    double delayed_bytes = 0;  // The most since the last look.
     bool is_stalled = false;
     QueueReserve told;
     bool has_news = false;

@@ -74,15 +74,18 @@ void WorkerCoordinator::catch_up(Instant now) {
 
 // A worker's BacklogDebt may be due within one period, so the owner must make room for it at that pace.
 void WorkerCoordinator::follow_kernel_queue(Instant now) {
+  GateTable& gates = policer_.gates();
   if (kernel_ != nullptr) {
-    return policer_.gates().follow_kernel_queue(now, kernel_->is_held_up(),
-                                                [&](CapId cap) { return kernel_->queue_of(cap); });
+    kernel_->take_second_waits(
+        now, [&](CapId cap, double bytes) { gates.queued().note_delayed(gates, cap, bytes); });
+    return gates.follow_kernel_queue(now, kernel_->is_held_up(),
+                                     [&](CapId cap) { return kernel_->queue_of(cap); });
   }
   constexpr double kPace = 1s / BacklogDebt::kPeriod;
   KernelQueue all{.seconds = kPace * to_seconds(BacklogDebt::kLongestQueue + tuning::kLongestBurst),
                   .drops = true};
   for (const auto& worker : workers_) all.oldest = std::min(all.oldest, worker->backlog_.oldest());
-  policer_.gates().follow_kernel_queue(now, all.oldest != kNever, [&](CapId cap) {
+  gates.follow_kernel_queue(now, all.oldest != kNever, [&](CapId cap) {
     KernelQueue queue = all;
     for (const auto& worker : workers_)
       queue.bytes += kPace * static_cast<double>(worker->backlog_.bytes(cap));
@@ -95,7 +98,6 @@ void WorkerCoordinator::follow_kernel_queue(Instant now) {
     return queue;
   });
   if (!all.is_stalled(now)) return;
-  GateTable& gates = policer_.gates();
   for (const auto& worker : workers_) {
     for (const CapId cap : worker->backlog_.take_joined()) {
       for (const GroupId slot : {group_of(cap), gates.limits(group_of(cap)).parent}) {

@@ -45,6 +45,13 @@ class CapPages {
     return cap == 0 ? program_.shared->unknown_cap : pages_[cap / kPageCaps].lanes().states[cap % kPageCaps];
   }
 
+  // The group's cap if this is a ceiling that has its pages, or 0.
+  [[nodiscard]] CapId parent_of(CapId cap) const {
+    const GroupId parent =
+        of(cap).empty() ? kNoGroup : pages_[cap / kPageCaps].lanes().terms[cap % kPageCaps].parent.get();
+    return parent == kNoGroup ? 0 : cap_id(parent, direction_of(cap));
+  }
+
  private:
   void run(const std::stop_token& stop);
 

@@ -10,6 +10,7 @@
 #include "daemon/attach/kernel_talkers.h"
 #include "daemon/attach/program.h"
 #include "daemon/attach/queue_board.h"
+#include "daemon/attach/second_waits.h"
 #include "daemon/packet_counters.h"
 #include "datapath/kernel_path.h"
 #include "packet/address_table.h"
@@ -65,6 +66,12 @@ class KernelCores : public KernelPath {
   // For the threads that read the TAPs.
   [[nodiscard]] const CapPages& pages() const { return pages_; }
   void set_crowded(std::uint32_t thread, bool is_crowded) { is_crowded_.at(thread).update(is_crowded); }
+  [[nodiscard]] SecondWaits& second_waits() { return second_waits_; }
+
+  // Whether that toll is a packet's second, if its other end is a member too.
+  [[nodiscard]] bool comes_second(Toll toll) const {
+    return !toll.is_incoming && (toll.direction == Direction::kEgress) == shared_.has_uplinks;
+  }
 
   void share(Bucket* buckets) override { pages_.share(buckets); }
   void share(LaneTerms* terms) override { pages_.share(terms); }
@@ -81,6 +88,9 @@ class KernelCores : public KernelPath {
   bool is_crowded() const override { return std::ranges::any_of(is_crowded_, &Published<bool>::get); }
   bool is_held_up() const override { return queues_.is_held_up(); }
   KernelQueue queue_of(CapId cap) const override { return queues_.queue_of(cap, forwarded(cap)); }
+  void take_second_waits(Instant now, absl::FunctionRef<void(CapId, double)> visit) override {
+    second_waits_.take(now, visit);
+  }
   void recall(CapId cap) override;
   void note_slice(CapId cap, Share slice) override;
   std::optional<Instant> heard_by(std::uint64_t recalls) override;
@@ -104,6 +114,7 @@ class KernelCores : public KernelPath {
   CapPages pages_{program_};
   KernelTalkers talkers_{shared_};
   QueueBoard queues_{shared_};
+  SecondWaits second_waits_;
   std::vector<CoreMemory*> active_;  // Those that had seen a packet by the last turn.
   std::array<Published<bool>, kMostTapThreads> is_crowded_;
 

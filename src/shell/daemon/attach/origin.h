@@ -12,6 +12,10 @@ namespace tidegate::attach {
 
 using FlowHash = std::uint16_t;
 
+[[nodiscard]] inline Direction opposite(Direction direction) {
+  return direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress;
+}
+
 // The caps that a packet has paid on this machine. 0 is none.
 struct Payers {
   CapId source = 0;

@@ -125,7 +125,8 @@ struct Release {
   CapId payer;  // That it has paid at the daemon, and that the kernel is to bill. 0 is none.
   Origin origin;
   Instant deadline;
-  std::uint64_t stamp;  // That the packet carries from the TAP to its hook.
+  std::uint64_t stamp;    // That the packet carries from the TAP to its hook.
+  std::uint32_t left_at;  // The tick at which it passed that.
 };
 
 // What the daemon and the programs tell each other of the queues behind one device's outgoing hook.

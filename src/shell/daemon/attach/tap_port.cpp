@@ -37,14 +37,22 @@ Address& member_of(TakenPacket& packet) {
                                                             : packet.header.destination;
 }
 
-bool is_exempt(Worker& worker, TakenPacket& packet) {
-  if (!worker.has_exemptions()) return false;
-  const bool is_egress = packet.origin.toll.direction == Direction::kEgress;
+CapId cap_of(const Charge& charge, Direction direction) {
+  const GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
+  return slot == kNoGroup ? 0 : cap_id(slot, direction);
+}
+
+Charge charge_of_both_ends(Worker& worker, TakenPacket& packet) {
   PacketHeader ends{packet.peer, packet.peer};
-  (is_egress ? ends.source : ends.destination) = member_of(packet);
+  (packet.origin.toll.direction == Direction::kEgress ? ends.source : ends.destination) = member_of(packet);
   Charge charge;
   worker.classify({&ends, 1}, {&charge, 1});
-  return (is_egress ? charge.source : charge.destination) == kNoGroup;
+  return charge;
+}
+
+bool is_exempt(Worker& worker, TakenPacket& packet) {
+  return worker.has_exemptions() &&
+         cap_of(charge_of_both_ends(worker, packet), packet.origin.toll.direction) == 0;
 }
 
 // Waits for the kernel's word on a packet. Without one by the deadline, it sees to it that the packet is
@@ -55,11 +63,6 @@ bool has_passed(Release& release) {
   std::uint32_t state = Release::kPending;
   release.state.compare_exchange_strong(state, Release::kDropped);
   return state == Release::kPassed;
-}
-
-CapId cap_of(const Charge& charge, Direction direction) {
-  const GroupId slot = direction == Direction::kEgress ? charge.source : charge.destination;
-  return slot == kNoGroup ? 0 : cap_id(slot, direction);
 }
 
 // Later packets follow it only under the cap that the kernel found, so they may have passed it since.
@@ -235,15 +238,30 @@ void TapPort::write(Leaving& leaving, const Charge& charge) {
                                  leaving.marks_congestion, deadline_of(leaving.packet));
 }
 
+// Only a packet with a receipt names the cap that it has paid.
+void TapPort::note_wait(TakenPacket& packet, const Release& release) {
+  Origin& origin = packet.origin;
+  if (release.left_at == origin.tick || !kernel_.comes_second(origin.toll)) return;
+  const Direction end = opposite(origin.toll.direction);
+  const CapId first =
+      origin.paid.at(end) != 0 ? origin.paid.at(end) : cap_of(charge_of_both_ends(worker_, packet), end);
+  if (first == 0) return;
+  for (const CapId cap : {first, kernel_.pages().parent_of(first)}) {
+    if (cap != 0)
+      kernel_.second_waits().add(local_now(), cap, origin.tick, release.left_at, packet.header.length);
+  }
+}
+
 void TapPort::send() {
   for (Leaving& leaving : leaving_) {
     const Charge charge = leaving.charge = worker_.postpone(leaving.packet.header);
     if (!leaving.packet.bytes.empty() && !has_changed_cap(leaving.packet, charge)) write(leaving, charge);
     end_copies(leaving.packet, leaving.release);
   }
-  for (const Leaving& leaving : leaving_) {
+  for (Leaving& leaving : leaving_) {
     const bool has_left = leaving.release != nullptr && has_passed(*leaving.release);
     (has_left ? counters_.forwarded : counters_.cancelled).add(1);
+    if (has_left) note_wait(leaving.packet, *leaving.release);
     const bool is_kernels = has_left && !leaving.is_billed_here;
     worker_.settle(is_kernels ? Charge{kNoGroup, kNoGroup, leaving.charge.length} : leaving.charge, has_left);
     taps_.finish(leaving.packet);

@@ -58,6 +58,7 @@ class TapPort {
   void share_fate(TakenPacket& copy, const Fate& fate);
   void end_copies(const TakenPacket& first, Release* release);
   void write(Leaving& leaving, const Charge& charge);
+  void note_wait(TakenPacket& packet, const Release& release);
   void send();
   [[nodiscard]] Instant deadline_of(const TakenPacket& packet);
   void sleep();

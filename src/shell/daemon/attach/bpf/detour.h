@@ -233,6 +233,7 @@ extern "C" [[gnu::noinline]] int take_back(__sk_buff* context, FrameWords* words
   if (release.marks_congestion) mark_congestion(packet, reinterpret_cast<Frame&>(*words));
   const std::uint64_t overtaken_at = shared().overtaken_at.get();
   const std::uint64_t now = tick();
+  release.left_at = now;
   const bool is_overtaken = static_cast<std::uint32_t>(now - release.origin.tick) >= now - overtaken_at ||
                             has_lost_cap(release.stamp) != 0;
   const bool goes_on = !is_overtaken && Clock::read().latest() < release.deadline &&

@@ -16,10 +16,6 @@ inline constexpr std::size_t kHopLimitOffset = 7;
 inline constexpr unsigned kForHost = 0;       // PACKET_HOST
 inline constexpr unsigned kForOtherHost = 3;  // PACKET_OTHERHOST
 
-[[nodiscard]] inline Direction opposite(Direction direction) {
-  return direction == Direction::kEgress ? Direction::kIngress : Direction::kEgress;
-}
-
 // The end of a packet that pays as it comes in at a port. The other end pays as it goes out there.
 [[nodiscard]] inline Direction incoming_end() {
   return shared().has_uplinks ? Direction::kIngress : Direction::kEgress;
