@@ -15,9 +15,9 @@ On real processes, first at `0a7e5749`, and again after the mends at `c7363a54` 
 | After that mend, [a replica that had been cut off](bugs/cut-off-replica-binds-a-pool.md) blocked a pool 7 s after a top-up, in five runs of five | The same: none of three |
 | [An old idempotency key](bugs/old-key-revives-a-token.md) made an earlier customer's secret read a new group of that name | The same |
 | Each top-up gave every other group of its pool a version and an event | The same |
-| [A group that an import brings back](bugs/returning-group-lacks-its-top-ups.md) has its count, but not its top-ups, and is blocked | Open, and a known issue |
+| [A group that an import brings back](bugs/returning-group-lacks-its-top-ups.md) has its count, but not its top-ups, and is blocked | Mended later, and not checked again |
 
-An import also ignores columns named `pool`, `direction` or `monthly_quota`, as it does any unknown one. With only the last, it removes the quota.
+An import also ignores columns named `pool`, `direction` or `monthly_quota`, as it does any unknown one. With only the last, it [removed the quota](bugs/import-removes-a-quota.md), which was mended later.
 
 | what held | how it was tried |
 | --- | --- |

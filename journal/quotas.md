@@ -36,7 +36,7 @@ The month's end is one more entry among the ends of boosts, so it needs no book.
 
 A pool is only a name in its groups' plans, and its size is the sum of their quotas. With a pool as an object, or one group
 that points to another, imports, restores and deletions would each need rules for a dangling name. Each group saves the
-others' sums with its own count. The price is that a deleted group takes its bytes out of the pool.
+others' sums with its own count. A deleted group [leaves its bytes behind](bugs/deleted-group-refills-its-pool.md).
 
 ## Backups
 
@@ -72,5 +72,4 @@ which do not. Keeping those sums fresh cost an event for each group at each top-
 ## Not done
 
 - The simulator's quotas lower no cap, as its auditor knows only the scenario's changes. The second checker covers that.
-- A group that one import deletes and another brings back gets its bills, but not its top-ups. A departure would have to keep them.
 - A decision raises the group's version, so an `If-Match` write can lose to one.

@@ -1,10 +1,11 @@
-# A group that an import brings back lacks its top-ups
+# A group that an import brought back lacked its top-ups
 
-**Open.** Found by the independent tester.
+**Found by** the independent tester.
 
-`import --replace` deletes a group by mistake, and the next import gives it its old serial, and so its month's bytes. Its top-ups went with the
-deleted group, so its quota can bind though it had bought more. A restore brings them back, and so does repeating them.
+`import --replace` deleted a group by mistake, and the next import gave it its old serial, and so its month's bytes. Its top-ups had gone with the
+deleted group, so its quota bound though it had bought more.
 
-**A fix** would keep the month in the group's `Departure`, which needs a field in the image.
+**Fix.** A `Departure` keeps the group's month, and `keep_identities()` gives it to the row. An import records its departures before its switch, so
+a change between the two records the group again. A namesake that is made meanwhile gets nothing.
 
-**Test.** `Quotas.KnownIssueAGroupThatAnImportBringsBackKeepsItsTopUps`.
+**Tests.** `Quotas.AGroupThatAnImportBringsBackKeepsItsTopUps`, `Quotas.ANamesakeThatIsMadeMeanwhile*`.

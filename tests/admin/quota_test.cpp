@@ -116,6 +116,21 @@ TEST_F(QuotaTest, ABackupTakesTheCountToAnotherRegion) {
   send_until("acme", "100.64.0.1", carried / 1'000 + 5);
 }
 
+TEST_F(QuotaTest, AnImportChangesOnlyTheTermsThatItHasColumnsFor) {
+  const auto import = [&](const std::string& titles, const std::string& cells) {
+    return run("printf 'name,mode,ingress_cap,egress_cap,members" + titles + "\\nacme,strict,1Gbps,1Gbps," +
+               cells + "\\n' | tidegate import - 2>&1 && tidegate group list")
+        .output;
+  };
+  EXPECT_THAT(import("", ""), HasSubstr("quota 20kB, then 10Mbps"));
+  EXPECT_THAT(import(",Monthly Quota", ",5TB"),
+              testing::AllOf(HasSubstr("'Monthly Quota' is ignored"), HasSubstr("quota 20kB, then 10Mbps")));
+  EXPECT_THAT(import(",quota,pool", ",5TB,x"),
+              testing::AllOf(HasSubstr("'pool' is ignored"), HasSubstr("quota 5TB, then 10Mbps")));
+  EXPECT_THAT(import(",quota", ","),
+              testing::AllOf(HasSubstr("1 changed"), testing::Not(HasSubstr("quota"))));
+}
+
 TEST_F(QuotaTest, BadInputNamesItsCauseAndChangesNothing) {
   for (const auto& [body, cause] : std::vector<std::pair<std::string, std::string>>{
            {R"({"quota": 0})", "quota: '0' is too little"},

@@ -6,7 +6,6 @@
 #include "config/quota.h"
 #include "config/state/identity.h"
 #include "config/tables/server_tables.h"
-#include "support/known_issue.h"
 
 namespace tidegate::test {
 namespace {
@@ -259,16 +258,74 @@ TEST_F(Quotas, TheDecisionOutlastsASnapshotAnImportAndAnOlderBackup) {
   }
 }
 
-TEST_F(Quotas, KnownIssueAGroupThatAnImportBringsBackKeepsItsTopUps) {
-  std::vector<ImportRow> rows = {{"acme", acme()->spec()}};
+TEST_F(Quotas, AGroupThatAnImportBringsBackKeepsItsTopUps) {
   const std::uint64_t serial = acme()->limits.serial;
+  const ImportRow row{"acme", acme()->spec()};
+  std::uint64_t bought = 0;
+  for (const ImportMode mode : {ImportMode::kReplace, ImportMode::kMerge}) {
+    run(top_up(5'000));
+    import(Import({{"other", spec("10.1.0.0/24")}}, ImportMode::kReplace, wire::Command()), {top_up(1)});
+    std::vector rows = {row};
+    keep_identities(*read_image(machine->capture()->serialize()), rows);
+    import(Import(rows, mode, wire::Command()));
+    ASSERT_EQ(acme()->limits.serial, serial);
+    EXPECT_EQ(acme()->passing.month->extra(), bought += 5'001);
+  }
+}
+
+TEST_F(Quotas, ANamesakeThatIsMadeMeanwhileGetsNoneOfThoseTopUps) {
+  std::vector<ImportRow> rows = {{"acme", acme()->spec()}};
   run(top_up(5'000));
   import(Import({{"other", spec("10.1.0.0/24")}}, ImportMode::kReplace, wire::Command()));
   keep_identities(machine->view(), rows);
-  import(Import(rows, ImportMode::kReplace, wire::Command()));
-  ASSERT_EQ(acme()->limits.serial, serial);
-  known_issue::fails("returning-group-lacks-its-top-ups",
-                     [&] { EXPECT_EQ(acme()->passing.month->extra(), 5'000); });
+  import(Import(rows, ImportMode::kReplace, wire::Command()), {put("acme", "")});
+  EXPECT_EQ(acme()->passing.month->extra(), 0);
+  for (const ImportMode mode : {ImportMode::kReplace, ImportMode::kMerge}) {
+    import(Import(rows, mode, wire::Command()));
+    EXPECT_EQ(acme()->passing.month->extra(), 0);
+  }
+}
+
+ImportRow row_without_quota_columns(std::uint64_t mbps) {
+  ImportRow row{"acme", spec("10.0.0.0/24")};
+  row.spec.set_ingress_cap(mbps * kMbps);
+  row.spec.set_kept_terms(kQuotaTerm | kOverQuotaTerm | kDirectionTerm | kPoolTerm);
+  return row;
+}
+
+TEST_F(Quotas, AFileWithoutTheirColumnsLeavesThemAlone) {
+  run(count(2'000));
+  for (std::uint64_t mbps = 200; const ImportMode mode : {ImportMode::kReplace, ImportMode::kMerge}) {
+    import(Import({row_without_quota_columns(++mbps)}, mode, wire::Command()));
+    EXPECT_EQ(acme()->plan.ingress_cap, Rate{mbps * kMbps});
+    EXPECT_EQ(in_force(), both(10));
+    EXPECT_EQ(preview_import(machine->view(), {row_without_quota_columns(mbps)}, mode).unchanged, 1);
+  }
+  ImportRow emptied = row_without_quota_columns(100);
+  emptied.spec.set_kept_terms(kOverQuotaTerm | kDirectionTerm | kPoolTerm);
+  import(Import({emptied}, ImportMode::kReplace, wire::Command()));
+  EXPECT_EQ(describe_quota(acme()->plan), "no quota");
+  EXPECT_EQ(acme()->plan.over_quota, Rate{});
+}
+
+TEST_F(Quotas, OneThatIsSoldDuringSuchAnImportStaysOrEndsTheImport) {
+  ImportRow row = row_without_quota_columns(200);
+  const auto import_while = [&](const wire::GroupChange& change) {
+    Import load({row}, ImportMode::kReplace, wire::Command());
+    while (!load.next_command().stage().commit()) load.on_result(run(load.next_command()));
+    auto restarted = std::make_unique<ConfigMachine>();
+    restore_from(*machine, *restarted);
+    machine = std::move(restarted);
+    run(change);
+    return run(load.next_command()).message();
+  };
+  EXPECT_EQ(import_while(sell(7'000, "shared")), "");
+  EXPECT_EQ(describe_quota(acme()->plan), "quota 7kB in pool shared, then 10Mbps");
+
+  row.spec.set_shadow(true);
+  wire::GroupChange block = named("acme");
+  write_edit(PlanEdit{.over_quota = kBlocked}, *block.mutable_patch());
+  EXPECT_THAT(import_while(block), HasSubstr("its quota cannot block it"));
 }
 
 TEST_F(Quotas, TheMinimumCapMayNotRiseAboveTheCapThatFollowsThem) {

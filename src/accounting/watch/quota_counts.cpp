@@ -19,6 +19,15 @@ Key page_of(Serial serial) {
   return telemetry::UsageBook::page_of(telemetry::key_of(serial, Direction::kIngress)).first;
 }
 
+GroupPtr deleted_group(Serial serial, const wire::QuotaRemains& remains) {
+  Group group{.limits = {.serial = serial}};
+  group.plan.quota = remains.quota();
+  group.plan.quota_direction = static_cast<QuotaDirection>(remains.quota_direction() % 3);
+  group.plan.quota_pool = remains.quota_pool();
+  group.passing.month = Boxed(remains.month());
+  return std::make_shared<const Group>(std::move(group));
+}
+
 // One page of the book and of the previews, over spans that end with the month.
 class PageSums {
  public:
@@ -70,34 +79,71 @@ class PageSums {
 }  // namespace
 
 // A restore can give a serial another slot, so all that leave go first.
-void QuotaCounts::follow(const GroupSlots& groups) {
+void QuotaCounts::follow(const GroupSlots& groups, const Departures& departures) {
+  Serials unsure;  // Whether they are gone or not, they are counted anew.
+  read_departures(departures, unsure);
   std::vector<std::size_t> slots;
+  Serials living;
   groups_.for_each_difference(groups, [&](std::size_t slot) {
     const GroupPtr& before = groups_[slot];
     const GroupPtr& after = groups[slot];
     const bool has_quota = after && after->plan.has_quota();
     if (has_quota) slots.push_back(slot);
+    if (after && remains_.contains(after->limits.serial)) living.insert(after->limits.serial);
     if (!before || !before->plan.has_quota()) return;
     leave(*before);
-    if (!has_quota || after->limits.serial != before->limits.serial) members_.erase(before->limits.serial);
+    if (!has_quota || after->limits.serial != before->limits.serial) unsure.insert(before->limits.serial);
   });
-  for (const std::size_t slot : slots) {
-    const Serial serial = groups[slot]->limits.serial;
-    Member& member = members_[serial];
-    const Second carried_at = groups[slot]->passing.month->carried_at();
-    if (!member.group || member.group->passing.month->carried_at() != carried_at)
-      stale_pages_.insert(page_of(serial));
-    member.group = groups[slot];
-    for (const GroupPtr& group : {groups_[slot], member.group}) {
-      for (std::size_t i = 0; group && i < member.highest_caps.size(); ++i)
-        member.highest_caps[i] =
-            std::max(member.highest_caps[i], group->limits.shadow ? kUnlimited : group->limits.caps[i]);
+  unsure.insert(living.begin(), living.end());
+  for (const Serial serial : unsure) {
+    const auto member = members_.find(serial);
+    const auto remains = remains_.find(serial);
+    if (member != members_.end() && member->second.is_deleted) leave(*member->second.group);
+    const GroupPtr& in_its_slot = groups[remains == remains_.end() ? kNoGroup : remains->second->slot()];
+    const bool is_there = in_its_slot && in_its_slot->limits.serial == serial;
+    if (remains != remains_.end() && !is_there && !living.contains(serial)) {
+      join(deleted_group(serial, *remains->second), nullptr, /*is_deleted=*/true);
+    } else if (!is_there || !in_its_slot->plan.has_quota()) {
+      members_.erase(serial);
     }
-    if (const std::string& pool = member.group->plan.quota_pool; !pool.empty()) pools_[pool].insert(serial);
-    raise_to_saved(member);
-    changed_.insert(serial);
   }
+  for (const std::size_t slot : slots) join(groups[slot], groups_[slot], /*is_deleted=*/false);
   groups_ = groups.share();
+}
+
+// A replica that loads a snapshot has them in other objects, and maybe at other positions.
+void QuotaCounts::read_departures(const Departures& departures, Serials& unsure) {
+  const std::size_t seen = departures_.count;
+  const bool goes_on =
+      seen > departures.oldest() && seen <= departures.count && departures[seen - 1] == departures_[seen - 1];
+  for (std::size_t i = goes_on ? seen : departures.oldest(); i < departures.count; ++i) {
+    const Departure& departure = *departures[i];
+    if (!departure.remains->quota_pool().empty() && is_of_this_month(*departure.remains)) {
+      remains_[departure.serial] = departure.remains;
+      unsure.insert(departure.serial);
+    } else if (remains_.erase(departure.serial) > 0) {
+      const auto member = members_.find(departure.serial);
+      if (member != members_.end() && member->second.is_deleted) unsure.insert(departure.serial);
+    }
+  }
+  departures_ = departures.share();
+}
+
+void QuotaCounts::join(const GroupPtr& group, const GroupPtr& before, bool is_deleted) {
+  const Serial serial = group->limits.serial;
+  Member& member = members_[serial];
+  if (!member.group || member.group->passing.month->carried_at() != group->passing.month->carried_at())
+    stale_pages_.insert(page_of(serial));
+  member.group = group;
+  member.is_deleted = is_deleted;
+  for (const GroupPtr& one : {before, group}) {
+    for (std::size_t i = 0; one && i < member.highest_caps.size(); ++i)
+      member.highest_caps[i] =
+          std::max(member.highest_caps[i], one->limits.shadow ? kUnlimited : one->limits.caps[i]);
+  }
+  if (const std::string& pool = group->plan.quota_pool; !pool.empty()) pools_[pool].insert(serial);
+  raise_to_saved(member);
+  changed_.insert(serial);
 }
 
 void QuotaCounts::leave(const Group& group) {
@@ -111,6 +157,15 @@ void QuotaCounts::leave(const Group& group) {
 void QuotaCounts::set_time(Second now) {
   if (month_.contains(now)) return;
   month_ = {start_of_month(now), start_of_month(now, 1)};
+  absl::erase_if(remains_, [&](const auto& entry) {
+    if (is_of_this_month(*entry.second)) return false;
+    if (const auto member = members_.find(entry.first);
+        member != members_.end() && member->second.is_deleted) {
+      leave(*member->second.group);
+      members_.erase(member);
+    }
+    return true;
+  });
   for (auto& [serial, member] : members_) {
     member.bytes = {};
     raise_to_saved(member);
@@ -197,6 +252,21 @@ const wire::QuotaMonth& QuotaCounts::saved(const Member& member) const {
 
 QuotaUse QuotaCounts::own_use(const Member& member) const {
   return tidegate::own_use(member.group->plan, member.bytes, saved(member).extra());
+}
+
+QuotaUse QuotaCounts::use_of(std::span<const Serial> sharers) const {
+  const auto eldest = std::ranges::find_if(sharers, [&](Serial one) { return !members_.at(one).is_deleted; });
+  QuotaUse all;
+  for (const Serial serial : sharers) {
+    const Member& member = members_.at(serial);
+    const QuotaUse own = own_use(member);
+    if (!member.is_deleted) {
+      all.add(own);
+    } else if (eldest != sharers.end() && *eldest <= remains_.at(serial)->last_serial()) {
+      all.add({.used = own.used - std::min(own.used, own.allowance)});
+    }
+  }
+  return all;
 }
 
 }  // namespace tidegate::monitor

@@ -47,7 +47,7 @@ std::vector<telemetry::Key> keys_of(const QuotaCounts::Serials& serials) {
 }  // namespace
 
 void QuotaWatch::watch(const Look& seen, telemetry::Hub& hub) {
-  if (seen.view) counts_.follow(seen.view->groups);
+  if (seen.view) counts_.follow(seen.view->groups, seen.view->departures);
   if (seen.view) version_ = seen.view->version;
   if (!hub.clock().can_be_read()) return;
   counts_.set_time(hub.clock().second_at(seen.at));
@@ -71,11 +71,10 @@ void QuotaWatch::judge(std::span<const Serial> sharers) {
     due_.erase(sharers.front());
     return;
   }
-  QuotaUse all;
+  const QuotaUse all = counts_.use_of(sharers);
   double reach = 0;
   for (const Serial serial : sharers) {
     const QuotaCounts::Member& member = counts_.members().at(serial);
-    all.add(counts_.own_use(member));
     for (const Direction direction : {Direction::kIngress, Direction::kEgress}) {
       const Rate cap = member.highest_caps.at(static_cast<std::size_t>(direction));
       if (counts(member.group->plan, direction))
@@ -88,7 +87,7 @@ void QuotaWatch::judge(std::span<const Serial> sharers) {
     is_near ? void(near_.insert(serial)) : void(near_.erase(serial));
     due_.erase(serial);
     const QuotaCounts::Member& member = counts_.members().at(serial);
-    if (all.mark() == 0 && !member.group->passing.month) continue;
+    if (member.is_deleted || (all.mark() == 0 && !member.group->passing.month)) continue;
     const QuotaUse own = counts_.own_use(member);
     wire::QuotaMonth counted;
     counted.set_until_unix_ms(1000 * counts_.month().until);
@@ -153,7 +152,7 @@ void QuotaWatch::report(Instant now, Serial serial, telemetry::Hub& hub,
                 const QuotaCounts::Member& member = counts_.members().at(serial);
                 QuotaReport report{member.group, counts_.month(), member.bytes,
                                    counts_.saved(member).extra()};
-                for (const Serial sharer : all) report.use.add(counts_.own_use(counts_.members().at(sharer)));
+                report.use = counts_.use_of(std::vector(all.begin(), all.end()));
                 done(std::move(report));
               });
 }

@@ -35,6 +35,8 @@ struct Load {
   std::vector<std::size_t> lines;  // Of each row. A backup has none.
   std::vector<csv::Problem> problems;
   std::vector<std::string> ignored_columns;
+  std::vector<std::string> ignored_quota_columns;
+  std::uint32_t kept_terms = 0;
   ImportMode mode = ImportMode::kMerge;
   bool allow_mass_delete = false;
   std::optional<ConfigVersion> backup_version;
@@ -55,6 +57,8 @@ absl::StatusOr<Load> read_csv(const Request& request) {
       });
   load.problems = std::move(found.problems);
   load.ignored_columns = std::move(found.ignored_columns);
+  load.ignored_quota_columns = std::move(found.ignored_quota_columns);
+  load.kept_terms = found.kept_terms;
   if (replace && load.rows.empty() && load.problems.empty()) {
     load.problems.push_back({0, "the file has no groups, so replacing with it would delete every one"});
   }
@@ -139,6 +143,7 @@ Json describe(const Load& load, const ImportPreview& preview, bool dry_run) {
             {"unchanged", preview.unchanged}};
   if (load.backup_version) json["backup_version"] = *load.backup_version;
   if (!load.ignored_columns.empty()) json["ignored_address_columns"] = load.ignored_columns;
+  if (!load.ignored_quota_columns.empty()) json["ignored_quota_columns"] = load.ignored_quota_columns;
   if (!dry_run) return json;
   Json& differences = json["differences"] = Json::array();
   for (const auto& [action, groups] :
@@ -255,6 +260,9 @@ class Loader {
     if (!has(view.region.level, kPassingStates) && std::ranges::any_of(load.rows, has_quota))
       return absl::AbortedError(
           fmt::format("quotas need level {}; finish the upgrade first", kPassingStates.since));
+    if (has(view.region.level, kPassingStates)) {
+      for (ImportRow& row : load.rows) row.spec.set_kept_terms(load.kept_terms);
+    }
     // The group of an unreadable line would keep its present members, and feign overlaps with other lines.
     const bool readable = load.problems.empty();
     if (load.counts && load.first_serial != view.first_serial) carry_counts(*load.counts, load.rows);

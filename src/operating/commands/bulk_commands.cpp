@@ -114,6 +114,12 @@ void run_load(const Load& load, http::Request request) {
         "{}: the column {} is ignored, though it holds addresses. Only those under members get a cap\n",
         load.file, printable(cell(column))));
   }
+  for (const Json& column : answer.value("ignored_quota_columns", Json::array())) {
+    remark(
+        fmt::format("{}: the column {} is ignored. Only quota, over_quota, quota_direction and quota_pool "
+                    "change a quota\n",
+                    load.file, printable(cell(column))));
+  }
   if (load.dry_run) {
     load.target->json ? print(response.body) : print_differences(answer, load.all);
     if (answer.contains("warning")) throw CLI::RuntimeError(1);  // As the import would.

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <map>
 #include <regex>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
@@ -16,6 +18,7 @@
 #include "base/status.h"
 #include "base/units.h"
 #include "config/group.h"
+#include "config/quota.h"
 #include "csv/address_columns.h"
 
 namespace tidegate::csv {
@@ -266,6 +269,40 @@ class EndMarks {
   std::size_t unmarked_ = 0;
 };
 
+// What a file leaves unsaid of quotas, and the unknown columns that may have been meant to say it.
+class QuotaColumns {
+ public:
+  void note(const Row& row) {
+    for (const auto& [cell, term] : kTerms) kept_terms_ |= row.absent[cell] ? term : 0;
+    for (const OtherCell& other : row.others) {
+      if (titles_.size() == kMostNamed || titles_.contains(other.position)) continue;
+      const std::string title = absl::AsciiStrToLower(std::string(other.title.substr(0, kLongestTitle)));
+      if (absl::StrContains(title, "quota") ||
+          (!row.absent[kQuota] && (title == "pool" || title == "direction")))
+        titles_[other.position] = excerpt(other.title);
+    }
+  }
+
+  // A file that has all four columns has said everything.
+  void report(Findings& findings) const {
+    findings.kept_terms = kept_terms_;
+    if (kept_terms_ == 0) return;
+    for (const auto& [position, title] : titles_) findings.ignored_quota_columns.push_back(title);
+  }
+
+ private:
+  static constexpr std::size_t kMostNamed = 10;
+  static constexpr std::size_t kLongestTitle = 64;
+  static constexpr std::array<std::pair<std::size_t, std::uint32_t>, 4> kTerms{
+      {{kQuota, kQuotaTerm},
+       {cell_of("over_quota"), kOverQuotaTerm},
+       {cell_of("quota_direction"), kDirectionTerm},
+       {cell_of("quota_pool"), kPoolTerm}}};
+
+  std::uint32_t kept_terms_ = 0;
+  std::map<std::size_t, std::string> titles_;  // By position.
+};
+
 // For the exports of 0.5.0 and earlier, which have no such marks.
 // Of a file whose rows are in order of name. Only `true` or `false` shows that a last cell is whole.
 bool may_be_a_cut_export(std::string_view bytes) {
@@ -323,6 +360,7 @@ absl::StatusOr<std::vector<Prefix>> parse_members(const std::string& text) {
 Findings for_each_group(std::string_view bytes, const GroupReader& read_group) {
   EndMarks marks;
   AddressColumns ignored;
+  QuotaColumns quotas;
   absl::flat_hash_map<std::string, std::size_t> line_of;
   std::size_t members = 0;
   std::string last_name;
@@ -339,6 +377,7 @@ Findings for_each_group(std::string_view bytes, const GroupReader& read_group) {
     }
     TIDEGATE_TRY(marks.note(row.cells[kLastRow]));
     TIDEGATE_TRY(ignored.note(row));
+    quotas.note(row);
     members += group.members.size();
     is_sorted &= std::exchange(last_name, group.name) < group.name;
     read_group(row.line, std::move(group));
@@ -355,7 +394,9 @@ Findings for_each_group(std::string_view bytes, const GroupReader& read_group) {
                         "this looks like an export that was cut short, as its last line has no end. Check "
                         "that it is whole; if it is, end the line"});
   }
-  return {std::move(problems), ignored.titles()};
+  Findings findings{std::move(problems), ignored.titles()};
+  quotas.report(findings);
+  return findings;
 }
 
 GroupsFile read_groups(std::string_view bytes) {

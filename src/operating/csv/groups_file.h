@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 #include <span>
 #include <string>
@@ -27,7 +28,9 @@ using GroupReader = std::function<void(std::size_t line, GroupDefinition group)>
 
 struct Findings {
   std::vector<Problem> problems;
-  std::vector<std::string> ignored_columns;  // The unknown ones that hold addresses.
+  std::vector<std::string> ignored_columns;        // The unknown ones that hold addresses.
+  std::vector<std::string> ignored_quota_columns;  // Those whose titles speak of quotas.
+  std::uint32_t kept_terms = 0;                    // Each QuotaTerm that has no column.
 };
 
 // Hands over one group at a time, so that a large file need not be held parsed. Checks cells and repeated

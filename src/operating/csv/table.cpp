@@ -305,6 +305,7 @@ class RowArranger {
   [[nodiscard]] Row arrange(std::size_t line, std::vector<std::string> cells) const {
     Row row{.line = line, .separator = header_.separator};
     for (const std::size_t position : positions_) {
+      row.absent.set(row.cells.size(), position >= header_.titles.size());
       row.cells.push_back(position < cells.size() ? std::move(cells[position]) : "");
     }
     return row;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <functional>
 #include <span>
@@ -43,6 +44,7 @@ struct Row {
   std::vector<std::string> cells;  // Trimmed, in the order of the columns asked for. Empty if absent.
   char separator = ',';
   std::vector<OtherCell> others;
+  std::bitset<32> absent;  // By column: those that the header lacks.
 };
 
 // An error from it becomes a problem of the row's line.

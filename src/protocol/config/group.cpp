@@ -173,7 +173,10 @@ std::optional<Refusal> fill_group(const wire::GroupSpec& spec, Rate min_cap, Gro
     if (refusal) refusal->group = group.name;
     return refusal;
   };
+  const GroupPlan before = group.plan;
   if (auto refusal = edit_plan(edit_in(spec), min_cap, spec.may_be_unlimited(), group)) return named(refusal);
+  keep_terms(spec.kept_terms(), before, group.plan);
+  group.derive_limits();
   const auto members = unpack_members(spec.members());
   if (!members) return Refusal{.field = "members", .message = "the list is malformed", .group = group.name};
   if (members->size() > kMaxGroupMembers) return too_many_members(group.name);

@@ -107,6 +107,14 @@ std::optional<Refusal> top_up(const GroupPlan& plan, const wire::QuotaMonth& ord
   return std::nullopt;
 }
 
+void keep_terms(std::uint32_t kept, const GroupPlan& live, GroupPlan& plan) {
+  if ((kept & kQuotaTerm) != 0) plan.quota = live.quota;
+  if ((kept & kPoolTerm) != 0) plan.quota_pool = live.quota_pool;
+  if ((kept & kOverQuotaTerm) != 0) plan.over_quota = plan.has_quota() ? live.over_quota : Rate{};
+  if ((kept & kDirectionTerm) != 0)
+    plan.quota_direction = plan.has_quota() ? live.quota_direction : QuotaDirection::kBoth;
+}
+
 std::optional<Refusal> check_quota(const GroupPlan& plan) {
   const auto refuse = [](const char* field, std::string cause) {
     return Refusal{.field = field, .message = std::move(cause)};
@@ -131,7 +139,7 @@ std::optional<Refusal> check_quota(const GroupPlan& plan) {
 
 bool needs_passing_states(const wire::GroupChanges& changes) {
   return std::ranges::any_of(changes.changes(), [](const wire::GroupChange& change) {
-    bool needs = change.has_passing();
+    bool needs = change.has_passing() || change.put().kept_terms() != 0;
     const auto look = [&](const auto& field) {
       needs = needs || (field.presence == Presence::kRare &&
                         (field.is_stated(change.patch()) || !is_unset(field, field.read(change.put()))));

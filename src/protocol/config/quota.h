@@ -49,6 +49,12 @@ void hold_pool(const GroupPlan& was, const wire::QuotaMonth& had, const GroupPla
 [[nodiscard]] std::optional<Refusal> top_up(const GroupPlan& plan, const wire::QuotaMonth& order,
                                             PassingStates& passing);
 
+// The fields of a quota, as bits of a set: those that an imported file has no column for.
+enum QuotaTerm : std::uint8_t { kQuotaTerm = 1, kOverQuotaTerm = 2, kDirectionTerm = 4, kPoolTerm = 8 };
+
+// Gives `plan` those fields of `live`. The cap and the direction go with the quota, as in amend().
+void keep_terms(std::uint32_t kept, const GroupPlan& live, GroupPlan& plan);
+
 // Whether the plan's fields about its quota fit together.
 [[nodiscard]] std::optional<Refusal> check_quota(const GroupPlan& plan);
 

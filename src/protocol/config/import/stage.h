@@ -23,6 +23,7 @@ struct Stage {
   Catalog catalog;
   wire::ImportSource source = wire::UNSTATED_SOURCE;
   std::vector<bool> states_protection;  // By GroupId. Other imported groups follow the live one's.
+  std::uint32_t kept_terms = 0;         // Of quotas, in which all imported groups follow the live ones.
   ConfigVersion last_step = 0;          // Only for a StageWatch, so a snapshot lacks it.
   bool walks_on = false;                // The last step asked for another. Only for ImportDoubts, likewise.
 

@@ -8,6 +8,7 @@
 #include "base/shard_map.h"
 #include "config/events/change_events.h"
 #include "config/feed/table_shape.h"
+#include "config/quota.h"
 #include "config/state/draft.h"
 #include "config/state/member_edits.h"
 #include "config/state/settings.h"
@@ -49,6 +50,8 @@ std::size_t weigh_list(std::string_view packed, std::size_t extra_each = 0) {
 }
 
 bool is_protected(const GroupPtr& group) { return group && group->plan.is_protected; }
+
+bool leaves_remains(const Group& group) { return group.passing.month || !group.plan.quota_pool.empty(); }
 
 std::size_t count_minimums(const Catalog& catalog) {
   return catalog.size_after({}).members - catalog.member_count();
@@ -205,6 +208,7 @@ std::size_t ChangePlanner::weigh_group_in(const wire::GroupChange& change) const
 ChangePlan ChangePlanner::plan(const wire::Command& command) && {
   rules_ = command.rules();
   least_serial_ = command.least_serial();
+  unix_ms_ = command.unix_ms();
   if (command.has_groups())
     plan_.refusal = change(command.groups(), command.may_be_staged() && rules_ >= wire::FIFTH_RULES);
   if (command.stage().has_begin())
@@ -233,11 +237,14 @@ std::optional<Refusal> ChangePlanner::amend(const Catalog& catalog, std::vector<
 }
 
 std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, bool is_import) {
-  Draft draft(live_, min_cap_, rules_);
+  Draft draft(live_, live_, min_cap_, rules_);
   if (auto refusal = draft.change_all(changes)) return refusal;
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     group.version = version_;
-    if (is_import) keep_live_serial(group);
+    if (const GroupPtr& live = live_.find(group.name); live && is_import) {
+      keep_live_serial(group);
+      group.succeed(live.get(), /*is_from_backup=*/false);
+    }
     number(group);
   });
   const std::size_t rows = revisions.size();
@@ -253,7 +260,7 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, 
     add_notes(revision, rules_, plan_.notes);
     const GroupPtr& before = revision.before;
     if (before && (!revision.after || revision.after->limits.serial != before->limits.serial))
-      plan_.departures.push_back({before->name, before->limits.serial});
+      note_departure(*before);
   }
   if (is_import) {
     Differences differences;
@@ -263,8 +270,22 @@ std::optional<Refusal> ChangePlanner::change(const wire::GroupChanges& changes, 
     if (rules_ < wire::SIXTH_RULES || !plan_.live.revisions.empty())
       plan_.notes.push_back(note_of_import("import", differences, /*itemized=*/true));
   }
-  if (stage_ != nullptr) plan_.stage_conflict = amend(stage_->catalog, mirror(plan_.live.revisions));
+  if (stage_ != nullptr) plan_.stage_conflict = mirror(plan_.live.revisions);
   return std::nullopt;
+}
+
+void ChangePlanner::note_departure(const Group& group, bool by_import) {
+  Departure& departure = plan_.departures.emplace_back(group.name, group.limits.serial, by_import);
+  if (!leaves_remains(group)) return;
+  wire::QuotaRemains remains;
+  *remains.mutable_month() = *group.passing.month;
+  remains.set_quota(group.plan.quota);
+  remains.set_quota_direction(static_cast<std::uint32_t>(group.plan.quota_direction));
+  remains.set_quota_pool(group.plan.quota_pool);
+  remains.set_slot(group.id);
+  remains.set_last_serial(plan_.numbering.serial);
+  remains.set_unix_ms(unix_ms_);
+  departure.remains = Boxed(std::move(remains));
 }
 
 std::uint64_t ChangePlanner::next_serial() {
@@ -343,7 +364,7 @@ GroupId ChangePlanner::free_slot_beside(GroupId group) {
   return free_slot();
 }
 
-std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions) {
+std::optional<Refusal> ChangePlanner::mirror(std::span<const Revision> revisions) {
   std::vector<Revision> mirrored;
   for (const Revision& revision : revisions) {
     const GroupId id = revision.either().id;
@@ -357,6 +378,12 @@ std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions)
       if (protects != is_protected(revision.before) &&
           (rules_ < wire::FIFTH_RULES ? protects : !stage_->has_own_protection(id)))
         renumbered->plan.is_protected = protects;
+      // Nor need it say anything of quotas.
+      keep_terms(stage_->kept_terms, revision.after ? revision.after->plan : GroupPlan{}, renumbered->plan);
+      if (auto refusal = check_quota(renumbered->plan)) {
+        refusal->group = staged->name;
+        return refusal;
+      }
       if (stage_->source == wire::TABLE_SOURCE)
         renumbered->limits.serial = revision.after ? revision.after->limits.serial : next_serial();
       renumbered->succeed(revision.after.get(), stage_->source == wire::BACKUP_SOURCE);
@@ -365,9 +392,12 @@ std::vector<Revision> ChangePlanner::mirror(std::span<const Revision> revisions)
       mirrored.emplace_back(staged, std::move(renumbered));
     } else if (id < stage_->carried_below) {
       mirrored.push_back(revision);
+    } else if (id < stage_->departed_below && revision.after &&
+               (leaves_remains(*revision.after) || (revision.before && leaves_remains(*revision.before)))) {
+      note_departure(*revision.after, /*by_import=*/true);  // The walk's record is out of date.
     }
   }
-  return mirrored;
+  return amend(stage_->catalog, std::move(mirrored));
 }
 
 std::optional<Refusal> ChangePlanner::advance(const wire::StageStep& step) {
@@ -382,11 +412,12 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
   if (!std::ranges::all_of(changes.changes(), &wire::GroupChange::has_put)) {
     return Refusal{.message = "only whole groups can be staged"};
   }
-  Draft draft(stage_->catalog, min_cap_, rules_);
+  Draft draft(stage_->catalog, live_, min_cap_, rules_);
   if (auto refusal = draft.change_all(changes)) return refusal;
   absl::flat_hash_set<std::string> state_protection;
   for (const wire::GroupChange& change : changes.changes()) {
     if (change.put().has_is_protected()) state_protection.insert(change.name());
+    plan_.kept_terms = change.put().kept_terms();
   }
   std::vector<Revision> revisions = std::move(draft).revisions([&](Group& group) {
     if (stage_->source == wire::TABLE_SOURCE && rules_ >= wire::FIFTH_RULES) keep_live_serial(group);
@@ -397,10 +428,11 @@ std::optional<Refusal> ChangePlanner::stage_groups(const wire::GroupChanges& cha
     } else if (rules_ >= wire::FIFTH_RULES) {
       plan_.protection_stated.push_back(group.id);
     }
-    group.succeed(live.get(), stage_->source == wire::BACKUP_SOURCE);
+    // A table's row has a month only if it brings a group back. See identity.h.
+    if (live || stage_->source != wire::TABLE_SOURCE)
+      group.succeed(live.get(), stage_->source == wire::BACKUP_SOURCE);
     group.version = live && live->is_like(group) ? live->version : version_;
-    if (live && live->limits.serial != group.limits.serial)
-      plan_.departures.push_back({live->name, live->limits.serial});
+    if (live && live->limits.serial != group.limits.serial) note_departure(*live);
   });
   return amend(stage_->catalog, std::move(revisions));
 }
@@ -429,7 +461,7 @@ std::optional<Refusal> ChangePlanner::carry() {
   std::vector<Revision> revisions;
   for (const GroupPtr& group : groups) {
     if (stage_->replace) {
-      plan_.departures.push_back({group->name, group->limits.serial, /*by_import=*/true});
+      note_departure(*group, /*by_import=*/true);
     } else {
       revisions.emplace_back(nullptr, group);
     }

@@ -53,6 +53,7 @@ struct ChangePlan {
   GroupId walked_below = 0;                // After a step that carries,
   bool walks_on = false;                   // and whether another is to follow.
   std::vector<GroupId> protection_stated;  // The slots of a step's rows that state it.
+  std::uint32_t kept_terms = 0;            // Those of its rows.
   std::vector<GroupId> switched;           // The slots whose limits a commit changes.
   std::optional<wire::ImportCounts> counts;
   std::optional<Catalog::Stamped> stamped;  // The staged groups as a commit makes them live.
@@ -91,7 +92,8 @@ class ChangePlanner {
   [[nodiscard]] std::optional<Refusal> stage_groups(const wire::GroupChanges& changes);
   [[nodiscard]] std::optional<Refusal> carry();
   [[nodiscard]] std::optional<Refusal> commit(const wire::StageStep& step);
-  [[nodiscard]] std::vector<Revision> mirror(std::span<const Revision> revisions);
+  [[nodiscard]] std::optional<Refusal> mirror(std::span<const Revision> revisions);
+  void note_departure(const Group& group, bool by_import = false);
 
   // The next few live groups that are not imported.
   struct Walk {
@@ -119,6 +121,7 @@ class ChangePlanner {
   ChangePlan plan_;
   wire::Rules rules_ = wire::FIRST_RULES;
   std::uint64_t least_serial_ = 0;
+  std::int64_t unix_ms_ = 0;
   absl::flat_hash_set<GroupId> given_;  // Slots that this command has handed out.
   std::bitset<kSlotColumns> full_columns_;
   bool out_of_slots_ = false;

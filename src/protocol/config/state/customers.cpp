@@ -123,6 +123,7 @@ void Customers::advance(const wire::StageStep& step, ChangePlan plan, Effects& e
   } else {
     for (const Revision& revision : plan.staged.revisions) mark(stage_->imported, revision.after->id);
     for (const GroupId slot : plan.protection_stated) mark(stage_->states_protection, slot);
+    stage_->kept_terms = plan.kept_terms;
   }
   revise_stage(std::move(plan.staged), effects);
 }
@@ -178,6 +179,7 @@ wire::CustomersImage Customers::save() const {
   image.set_departed_below(stage_->departed_below);
   image.mutable_imported()->Add(stage_->imported.begin(), stage_->imported.end());
   image.mutable_states_protection()->Add(stage_->states_protection.begin(), stage_->states_protection.end());
+  image.set_kept_terms(stage_->kept_terms);
   return image;
 }
 
@@ -201,7 +203,8 @@ std::optional<Refusal> Customers::load(const wire::CustomersImage& image, Catalo
                    .imported = {image.imported().begin(), image.imported().end()},
                    .catalog = std::move(staged),
                    .source = image.source(),
-                   .states_protection = {image.states_protection().begin(), image.states_protection().end()}};
+                   .states_protection = {image.states_protection().begin(), image.states_protection().end()},
+                   .kept_terms = image.kept_terms()};
   } else if (staged.group_count() > 0) {
     return Refusal{.message = "groups are staged, but there is no stage"};
   }

@@ -13,6 +13,7 @@ struct Departure {
   std::string name;
   std::uint64_t serial = 0;
   bool by_import = false;
+  Boxed<wire::QuotaRemains> remains;  // If it had a month or a pool.
 };
 
 // No command's outcome depends on these, so replicas that came from an earlier release may differ in the

@@ -91,7 +91,11 @@ std::optional<Refusal> Draft::change(const wire::GroupChange& change) {
     return count_work(kRewriteWeight * members_before);
   }
   if (!change.has_put()) return Refusal{.message = "the change says nothing to do"};
-  if (!sketch.group) sketch.group = Group{.name = change.name()};
+  if (!sketch.group) {
+    sketch.group = Group{.name = change.name()};
+    if (const GroupPtr& live = live_.find(change.name()); live && &live_ != &catalog_)
+      keep_terms(change.put().kept_terms(), live->plan, sketch.group->plan);
+  }
   if (change.serial() != 0) sketch.group->limits.serial = change.serial();
   std::vector<Prefix> cover;
   if (auto refusal = fill_group(change.put(), min_cap_, *sketch.group, cover)) return refusal;

@@ -14,8 +14,9 @@ namespace tidegate {
 // Works out what a list of changes would make of each group, without touching the catalog.
 class Draft {
  public:
-  Draft(const Catalog& catalog, Rate min_cap, wire::Rules rules)
-      : catalog_(catalog), min_cap_(min_cap), rules_(rules) {}
+  // `catalog` is `live`, or an import's stage.
+  Draft(const Catalog& catalog, const Catalog& live, Rate min_cap, wire::Rules rules)
+      : catalog_(catalog), live_(live), min_cap_(min_cap), rules_(rules) {}
 
   // After a refusal, the draft is of no further use.
   [[nodiscard]] std::optional<Refusal> change_all(const wire::GroupChanges& changes);
@@ -40,6 +41,7 @@ class Draft {
   std::optional<Refusal> count_work(std::size_t members);
 
   const Catalog& catalog_;
+  const Catalog& live_;
   Rate min_cap_;
   wire::Rules rules_;
   std::map<std::string, Sketch> sketches_;  // A std::map, as references to sketches outlive insertions.

@@ -45,6 +45,8 @@ void append_departures(const Departures& departures, std::string& bytes) {
     image.set_name(departure.name);
     image.set_serial(departure.serial);
     image.set_by_import(departure.by_import);
+    image.clear_remains();
+    if (departure.remains) *image.mutable_remains() = *departure.remains;
     part.AppendToString(&bytes);
   }
 }
@@ -123,7 +125,8 @@ std::optional<Refusal> load_customers(const wire::ConfigImage& image, ConfigStat
     if (auto refusal = std::move(loader).finish(*catalog)) return refusal;
   }
   Departures departures;
-  for (const auto& one : image.departures()) departures.append({one.name(), one.serial(), one.by_import()});
+  for (const auto& one : image.departures())
+    departures.append({one.name(), one.serial(), one.by_import(), Boxed(one.remains())});
   return state.customers.load(image.customers(), std::move(live), std::move(staged), std::move(departures));
 }
 
