@@ -151,6 +151,30 @@ TEST_F(CustomerTest, ARevocationHoldsAtOnceEvenForAWaitingReaderAndAfterARestore
   for (const std::size_t replica : {0, 1, 2}) EXPECT_EQ(as_customer("/v1/groups/acme", replica).status, 401);
 }
 
+TEST_F(CustomerTest, NoAnswerCountsTheRegionsChanges) {
+  const json own = call("GET", "/v1/events?group=acme&last=1").json.at("events").at(0);
+  for (const char* target : {"/v1/groups/acme", "/v1/groups/acme/quota", "/v1/usage/acme?serial=0",
+                             "/v1/explain/acme", "/v1/rates", "/v1/events", "/v1/events?last=5"}) {
+    Answer answer;
+    EXPECT_TRUE(eventually([&] { return (answer = as_customer(target)).status == 200; })) << target;
+    EXPECT_THAT(answer.json.dump(), Not(ContainsRegex("\"(version|serial)\":[1-9]"))) << target;
+    EXPECT_THAT(answer.body, Not(HasSubstr(own.at("cursor").get<std::string>()))) << target;
+  }
+  EXPECT_EQ(as_customer("/v1/usage/acme?serial=" + own.at("serial").dump()).status, 403);
+  EXPECT_EQ(as_customer("/v1/events?after=" + own.at("cursor").get<std::string>()).status, 410);
+
+  const json page = answered("/v1/events").json;
+  EXPECT_NE(answered("/v1/events").json.at("next"), page.at("next"));
+  token = call("POST", "/v1/groups/acme/tokens").json.at("token");
+  EXPECT_EQ(call("DELETE", "/v1/groups/acme/tokens/" + id).status, 200);
+  const json later =
+      as_customer("/v1/events?after=" + page.at("next").get<std::string>(), 1).json.at("events");
+  ASSERT_EQ(later.size(), 2);
+  EXPECT_EQ(as_customer("/v1/events?last=9&before=" + later[0].at("cursor").get<std::string>(), 1)
+                .json.at("events"),
+            page.at("events"));
+}
+
 TEST_F(CustomerTest, AReplicaThatIsCutOffAnswersNothing) {
   EXPECT_EQ(as_customer("/v1/events?last=5", 2).status, 200);
   fault("pause", "a0 a1");
@@ -163,7 +187,8 @@ TEST_F(CustomerTest, ItExpiresDiesWithItsGroupAndANamesakeSeesNothingOfTheFirst)
   EXPECT_TRUE(eventually([&] { return call("GET", "/v1/groups/acme/tokens").json["tokens"].size() == 1; }));
   EXPECT_EQ(as_customer("/v1/groups/acme").status, 401);
   token = lasting;
-  const json first = answered("/v1/explain/acme").json;
+  json first = answered("/v1/explain/acme").json;
+  first["serial"] = call("GET", "/v1/events?group=acme&last=1").json.at("events").at(0).at("serial");
   EXPECT_EQ(run("tidegate group delete acme && tidegate group set acme --cap 77Mbps").exit_code, 0);
   EXPECT_EQ(as_customer("/v1/groups/acme").status, 401);
 

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/customer_turns.h"
+#include "admin/customer_view.h"
 #include "admin/group_secret.h"
 #include "client/group_json.h"
 #include "config/state/machine.h"
@@ -31,37 +32,39 @@ constexpr std::array<Rule, 6> kRules = {{{"/v1/groups/{name}", "name"},
                                          {"/v1/rates"},
                                          {"/v1/events"}}};
 
-// Wherever they stand in an answer, these are emptied.
-constexpr std::array<std::string_view, 5> kHiddenFields = {"servers", "missing", "gaps", "servers_with_gaps",
-                                                           "serials"};
-
-void hide_others(Json& json) {
-  if (!json.is_structured()) return;
-  if (json.is_object()) {
-    json.erase("actor");
-    for (const auto& [field, value] : json.items()) {
-      if (std::ranges::count(kHiddenFields, field) > 0) value.clear();
-    }
-  }
-  for (Json& part : json) hide_others(part);
+// Only the errors about a call's own parameters are sure to name no node.
+Response without_cause(Response response) {
+  if (response.status < 429) return response;
+  return http::error_response(response.status == 429
+                                  ? absl::ResourceExhaustedError("the region is busy; try again")
+                                  : absl::UnavailableError("the region cannot answer now; try again"));
 }
 
-// Only the errors about a call's own parameters are sure to name no node.
-Response without_others(Response response, std::shared_ptr<void> turn) {
-  if (response.status >= 429) {
-    return http::error_response(response.status == 429
-                                    ? absl::ResourceExhaustedError("the region is busy; try again")
-                                    : absl::UnavailableError("the region cannot answer now; try again"));
-  }
-  if (response.status != 200) return response;
-  response.render = [turn = std::move(turn), render = response.render,
+Response narrowed(Response response, std::string_view pattern, const CustomerView& view,
+                  std::shared_ptr<void> turn) {
+  if (response.status == 404 && pattern == "/v1/usage/{name}")  // Its message may have the serial.
+    return http::error_response(absl::NotFoundError("this replica has no usage of the group yet"));
+  if (response.status != 200) return without_cause(std::move(response));
+  response.headers.erase("etag");
+  response.render = [turn = std::move(turn), view, render = response.render,
                      body = std::exchange(response.body, {})] {
     Json json = Json::parse(render ? render() : body);
-    hide_others(json);
+    view.narrow(json);
     return to_text(json);
   };
   response.render_is_long = true;
   return response;
+}
+
+absl::Status open_cursors(const CustomerView& view, Request& request) {
+  for (auto& [name, value] : request.query) {
+    if ((name != "after" && name != "before") || value.empty()) continue;
+    std::optional<std::string> cursor = view.open_cursor(value);
+    if (!cursor)
+      return http::expired_error(name + ": this cursor is not of this group's tokens; leave it out");
+    value = *std::move(cursor);
+  }
+  return absl::OkStatus();
 }
 
 // Makes the request one about that group alone, or refuses it. The refusal is the same whether or not another
@@ -74,10 +77,13 @@ absl::Status narrow(std::string_view pattern, const Group& group, Request& reque
   bool is_own = rule != kRules.end() &&
                 (rule->placeholder != nullptr ? request.path_parameters.at(rule->placeholder) == group.name
                                               : insist("group", group.name));
-  if (pattern == "/v1/usage/{name}") is_own = is_own && insist("serial", std::to_string(group.limits.serial));
+  if (pattern == "/v1/usage/{name}") {
+    is_own = is_own && insist("serial", "0");
+    request.query["serial"] = std::to_string(group.limits.serial);
+  }
   if (pattern == "/v1/explain/{subject}") is_own = is_own && insist("by", "name");
   request.only_serial = group.limits.serial;
-  if (is_own) return absl::OkStatus();
+  if (is_own) return pattern == "/v1/events" ? open_cursors(CustomerView(group), request) : absl::OkStatus();
   return absl::PermissionDeniedError(fmt::format(
       "this token reads only the plan, quota, rates, usage, events and explanations of {}", group.name));
 }
@@ -116,7 +122,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
   using CallPtr = std::shared_ptr<Call>;
 
   void confirm(const CallPtr& call, std::function<void(const Group&)> then) {
-    link_.read([call](Response failure) { call->reply(without_others(std::move(failure), nullptr)); },
+    link_.read([call](Response failure) { call->reply(without_cause(std::move(failure))); },
                [call, then = std::move(then)](Instant now, AllocatorNode& node) {
                  if (const GroupPtr group = call->holder(now, node)) return then(*group);
                  call->reply(http::error_response(
@@ -130,19 +136,21 @@ class Gate : public std::enable_shared_from_this<Gate> {
                                    call->pattern == "/v1/events" && call->request.query.contains("wait")};
     if (status.ok()) {
       const std::scoped_lock lock(mutex_);
-      status = turns_.enter(local_now(), kind, [this, call, kind] { run(call, kind); });
+      status = turns_.enter(local_now(), kind,
+                            [this, call, kind, view = CustomerView(group)] { run(call, kind, view); });
     }
     status.ok() ? start_due() : call->reply(http::error_response(status));
   }
 
   // The turn lasts until the answer is written out, or the handler has dropped the call.
-  void run(const CallPtr& call, CustomerTurns::Call kind) {
+  void run(const CallPtr& call, CustomerTurns::Call kind, const CustomerView& view) {
     const auto self = shared_from_this();
     const auto turn =
         std::make_shared<std::shared_ptr<void>>(nullptr, [self, kind](void*) { self->leave(kind); });
-    std::exchange(call->handler, nullptr)(std::move(call->request), [self, call, turn](Response response) {
-      self->confirm(call, [call, answer = without_others(std::move(response), std::move(*turn))](
-                              const Group&) { call->reply(answer); });
+    std::exchange(call->handler,
+                  nullptr)(std::move(call->request), [self, call, turn, view](Response response) {
+      self->confirm(call, [call, answer = narrowed(std::move(response), call->pattern, view,
+                                                   std::move(*turn))](const Group&) { call->reply(answer); });
     });
   }
 

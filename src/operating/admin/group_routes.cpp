@@ -16,6 +16,7 @@
 #include "config/state/members.h"
 #include "config/state/minimums.h"
 #include "config/state/network_hint.h"
+#include "net/cipher.h"
 #include "net/secrets.h"
 #include "node/allocator_node.h"
 
@@ -136,6 +137,7 @@ absl::Status add_token(const NodeLink& link, const Request& request, const Reply
   wire::GroupToken& token = *change.mutable_passing()->mutable_add_token();
   token.set_digest(digest_of_secret(group_secret_for(request, salt)));
   token.set_until_unix_ms(life / 1ms);
+  token.set_cursor_key(random_bytes(sizeof(Secret)));
   TIDEGATE_ASSIGN(wire::Command command, command_of(request, std::move(change)));
   command.set_answer(salt);
   link.submit(std::move(command), [request, reply](const absl::StatusOr<wire::CommandResult>& result) {

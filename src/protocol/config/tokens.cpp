@@ -23,7 +23,10 @@ std::optional<Refusal> change_tokens(const wire::PassingChange& change, GroupTok
   if (!revoked.empty() && kept.all_size() == tokens->all_size())
     return Refusal{absl::StatusCode::kNotFound, "id",
                    fmt::format("the group has no token {}", excerpt(revoked))};
-  if (change.has_add_token()) *kept.add_all() = change.add_token();
+  if (change.has_add_token()) {
+    wire::GroupToken& added = *kept.add_all() = change.add_token();
+    if (tokens) added.set_cursor_key(tokens->all(0).cursor_key());
+  }
   if (kept.all_size() > kMaxGroupTokens) {
     return Refusal{absl::StatusCode::kAborted, "tokens",
                    fmt::format("a group has at most {}; revoke one first", kMaxGroupTokens)};
