@@ -26,6 +26,10 @@ class PathsTest : public testing::Test {
       wire::Envelope message;
       *message.mutable_path_check() = check;
       ++checks;
+      if (Paths::is_long(check)) {
+        message.mutable_path_check()->set_padding("long");
+        if (drops_long.at(from)) return;
+      }
       carry(from, check.is_on_second() ? 1 : 0, message);
     };
   }
@@ -75,6 +79,7 @@ class PathsTest : public testing::Test {
   Instant now{1h};
   std::array<Paths, 2> ends{Paths(sender(0)), Paths(sender(1))};
   std::array<std::array<bool, kNetworks>, 2> is_cut{};  // By sender.
+  std::array<bool, 2> drops_long{};                     // Likewise.
   std::array<Duration, kNetworks> delays{100us, 100us};
   std::multimap<Instant, Flight> flights;
   Instant answered_at;
@@ -97,6 +102,22 @@ TEST_F(PathsTest, BothEndsLeaveANetworkThatFailsEitherWayAndReturnLater) {
     run(1s);
     EXPECT_THAT(ends[1].failing(now, 0), IsEmpty());
     expect_both_choose(1, 1);
+  }
+}
+
+TEST_F(PathsTest, LeaveAFirstNetworkThatDropsLongDatagramsEitherWayUnlessItIsTheLast) {
+  for (const std::size_t narrow : {0, 1}) {
+    run(6s);
+    expect_both_choose(0, 0);
+    drops_long.at(narrow) = true;
+    run(10s);
+    EXPECT_THAT(ends[1].failing(now, 0), ElementsAre(kIds[0]));
+    for (int i = 0; i < 100; ++i, run(100ms)) expect_both_choose(1, 1);
+    is_cut[0][1] = true;
+    run(300ms);
+    for (int i = 0; i < 100; ++i, run(100ms)) ASSERT_EQ(choice(0).datagrams + choice(1).datagrams, 0);
+    is_cut = {};
+    drops_long = {};
   }
 }
 

@@ -85,6 +85,12 @@ class TwoNetworks(RouterTest):
         self.start()
         self.await_problem("the second control network fails between a0 and: s0")
 
+    def test_datagrams_leave_a_first_network_that_drops_only_long_ones(self):
+        run(["nft", "table inet wall { chain in { type filter hook input priority 0; "
+             "iif first meta l4proto udp meta length > 1400 drop; }; }"], "router")
+        self.start()
+        self.await_problem("the first control network fails between a0 and: s0")
+
     def test_connections_leave_a_first_network_that_passes_only_short_packets_or_no_tcp(self):
         self.start()
         run(["nft", "table inet wall { chain in { type filter hook input priority 0; "

@@ -24,6 +24,8 @@ constexpr Duration kRaceSlack = 25ms;
 constexpr std::uint32_t kMissesToMove = 2;
 constexpr std::uint32_t kMissesToShow = 4;
 
+constexpr std::uint32_t kRacesPerLongOne = 4;
+
 bool any_frame(const wire::Envelope& message, const auto& matches) {
   return std::ranges::any_of(message.slice().messages(),
                              [&](const wire::SliceMessage& each) { return matches(each.frame()); });
@@ -50,6 +52,15 @@ bool is_answer(const wire::Envelope& message) {
 
 bool Paths::is_repeat(const wire::Envelope& message) {
   return any_frame(message, [](const wire::SliceFrame& frame) { return frame.repeated(); });
+}
+
+// Only on the first network, as a second one that passes short datagrams is better than none. For the same
+// reason a blind race is short. Few are long while all is well, as a stalled allocator gets one from every
+// server.
+bool Paths::is_long(const wire::PathCheck& check) {
+  if (check.is_answer()) return !check.padding().empty();
+  return !check.is_on_second() && !check.is_blind() && check.number() != 0 &&
+         (check.first_misses() > 0 || check.number() % kRacesPerLongOne == 0);
 }
 
 Paths::Choice Paths::choice(NodeId peer) const {
@@ -127,6 +138,7 @@ void Paths::on_check(Instant now, NodeId from, const wire::PathCheck& check) {
     answer.set_number(check.number());
     answer.set_is_on_second(check.is_on_second());
     answer.set_is_answer(true);
+    answer.set_padding(check.padding());
     send_(from, answer);
   }
   // The peer sees to the regular races from now on.

@@ -55,6 +55,9 @@ class Paths {
   void suspect(Instant now, NodeId peer);
   [[nodiscard]] static bool is_repeat(const wire::Envelope& message);
 
+  // Whether the sender is to pad this check to the longest datagram, so that a wrong MTU fails it.
+  [[nodiscard]] static bool is_long(const wire::PathCheck& check);
+
   void on_check(Instant now, NodeId from, const wire::PathCheck& check);
   void forget(NodeId peer);  // It has only one address.
 

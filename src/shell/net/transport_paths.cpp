@@ -6,6 +6,7 @@ namespace tidegate {
 namespace {
 
 constexpr std::size_t kUdpHeaderBytes = 8;
+constexpr std::size_t kPaddingsOverhead = 4;  // Its tag and its length, and a longer length of the check.
 
 std::size_t ip_header_bytes(const Endpoint& to) { return to.family() == AF_INET ? 20 : 40; }
 
@@ -75,6 +76,11 @@ void Transport::send_path_check(NodeId to, const wire::PathCheck& check) {
   *message.mutable_path_check() = check;
   for (std::size_t i = 0; i < kNetworks && !check.is_answer(); ++i)
     message.mutable_path_check()->add_addresses(address(i).to_string());
+  if (Paths::is_long(check)) {
+    message.mutable_path_check()->clear_padding();
+    message.mutable_path_check()->set_padding(
+        std::string(kLongestDatagramPayload - kPaddingsOverhead - message.ByteSizeLong(), '\0'));
+  }
   transmit(to, message);
 }
 
