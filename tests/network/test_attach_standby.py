@@ -117,6 +117,18 @@ class Standby(RouterTest):
         self.expect_full_cap(full, since=since)
         self.assertLessEqual(fullest_second(full), STRICT * CAP)
 
+    def test_takes_over_from_a_health_port_that_hangs(self):
+        server, standby = self.router.await_standby()
+        threads = list(pathlib.Path(f"/proc/{server}/task").iterdir())
+        with Flow(MEMBERS[0], 2 * CAP) as full:
+            with self.thread_paused("http", process=server):
+                eventually(lambda: sum(thread.exists() for thread in threads) <= 2)  # It and the main one.
+                self.await_takeover(standby)
+                for thread in threads:  # Its tracer must see it end.
+                    with contextlib.suppress(ChildProcessError):
+                        os.waitpid(int(thread.name), WAIT_ALL)
+        self.assertLessEqual(fullest_second(full), STRICT * CAP)
+
     def test_without_one_such_a_server_is_unready_until_that_thread_wakes(self):
         self.router.write_region(["lan0"], standby=False)
         self.router.replace_server()

@@ -68,6 +68,8 @@ class ServerHost {
   // A successor is about to take over, so routers are not to hear that this process stops.
   void expect_successor() { expects_successor_ = true; }
 
+  [[nodiscard]] bool ping_health_port() { return !health_ || health_->ping(); }
+
   // For the health port: the process that is ready to take over, or 0.
   void show_standby(pid_t process) { standby_ = process; }
 

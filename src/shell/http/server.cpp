@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <cstring>
@@ -91,9 +92,16 @@ class BeastServer final : public Server {
   [[nodiscard]] std::string url() const override { return url_; }
   [[nodiscard]] int listener() override { return acceptor_.native_handle(); }
 
+  [[nodiscard]] bool ping() override {
+    if (is_pinged_.exchange(true)) return false;
+    asio::post(lanes_.front().io, [this] { is_pinged_ = false; });
+    return true;
+  }
+
  private:
   // What a handler throws, such as std::bad_alloc, ends only its own connection.
   void run(asio::io_context& io) {
+    pthread_setname_np(pthread_self(), "http");
     while (!io.stopped()) {
       try {
         const bool accepts = &io == &lanes_.front().io;
@@ -153,6 +161,7 @@ class BeastServer final : public Server {
   MakeChannel make_channel_;
   tcp protocol_ = tcp::v4();
   std::string url_;
+  std::atomic<bool> is_pinged_ = false;
   std::deque<Lane> lanes_;
   std::size_t next_lane_ = 0;
   tcp::acceptor acceptor_{lanes_.front().io};

@@ -76,6 +76,9 @@ class Server {
   // Such as http://127.0.0.1:40001, with the port that was really bound.
   [[nodiscard]] virtual std::string url() const = 0;
   [[nodiscard]] virtual int listener() = 0;
+
+  // Asks the thread that accepts connections for a sign of life. Returns whether it has given the last one.
+  [[nodiscard]] virtual bool ping() = 0;
 };
 
 }  // namespace tidegate::http

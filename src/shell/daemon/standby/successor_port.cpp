@@ -21,6 +21,8 @@ constexpr Duration kFirstStandbyGap = 1s;
 constexpr Duration kLongestStandbyGap = 1min;
 constexpr Duration kStandbyPatience = 3s;
 constexpr Duration kLongestCountedTurn = 20ms;  // Its standby may have shared a longer stall.
+constexpr Duration kHealthPingGap = 250ms;
+constexpr Duration kHealthPatience = 2s;
 constexpr Duration kStallMemory = 10min;
 
 }  // namespace
@@ -46,10 +48,11 @@ absl::Status SuccessorPort::open(const std::filesystem::path& directory) {
 }
 
 void SuccessorPort::turn(const Process& process, const Service& service) {
-  if (host_.missed_duty() == nullptr) ++estate_->turns;  // Otherwise its standby is to take over.
   const Instant now = local_now();
   if (estate_->stalls != 0 && now >= opened_at_ + kStallMemory) estate_->stalls = 0;
   const Duration watched = std::min(now - std::exchange(turned_at_, now), kLongestCountedTurn);
+  // Otherwise its standby is to take over.
+  if (!health_port_hangs(watched) && host_.missed_duty() == nullptr) ++estate_->turns;
   if (standbys_silence_) *standbys_silence_ += watched;
   if (standbys_silence_ >= kStandbyPatience) {
     spdlog::warn("its standby stands still: starting another");
@@ -64,6 +67,12 @@ void SuccessorPort::turn(const Process& process, const Service& service) {
   const bool holds_off = gauges.ready && !gauges.leased && !service.is_restarting();
   if (holds_off != holds_off_ && write(successor_, {.kind = holds_off ? Header::kHoldOn : Header::kGoAhead}))
     holds_off_ = holds_off;
+}
+
+bool SuccessorPort::health_port_hangs(Duration watched) {
+  health_ports_silence_ += watched;
+  if (health_ports_silence_ >= kHealthPingGap && host_.ping_health_port()) health_ports_silence_ = 0s;
+  return health_ports_silence_ >= kHealthPatience;
 }
 
 bool SuccessorPort::take_want_of_standby() {

@@ -43,6 +43,7 @@ class SuccessorPort {
   void pass_on(NodeId from, const wire::Envelope& message);
   void hang_up();
   void stop_in_order();
+  [[nodiscard]] bool health_port_hangs(Duration watched);
 
   const RegionFile::Server& entry_;
   ServerHost& host_;
@@ -57,6 +58,7 @@ class SuccessorPort {
   bool is_asked_to_stop_ = false;
   Instant opened_at_;
   Instant turned_at_;
+  Duration health_ports_silence_{};           // Since it was last pinged.
   std::optional<Duration> standbys_silence_;  // Once it has been ready.
   Instant next_standby_ = kNever;
   Duration standby_gap_{};
