@@ -17,5 +17,5 @@
 **Since 0.6.0.** An upload is now billed [at its port](../ports.md), before it is wrapped: the row `ipsec_to_peer` in `test_attach_layouts.py`. One that comes in as fragments pays as it leaves, so its headers are still billed.
 
 That time is now a gap: the hook that collects a member's debt finds ESP or an IPv6 routing header from the router's own address. The expected failure above requires the gap, and was run on Debian's 6.12 in an emulator. The routing header was not run.
-The stamp has no room for the inner length. ESP in UDP, and the fragments of ESP, look like a member's own packets after NAT, so they have no gap. By reading, a member's own ESP behind NAT marks a sound bill if it pays on the way out.
+The stamp has no room for the inner length. ESP in UDP from port 4500, and the fragments of either, are a gap too: `Verdicts.AnUploadThatPaysOnlyAsItLeavesInEspOverUdp*`. That runs the programs on made-up packets, as the tests' kernel has no ESP. Another port still has no gap. By reading, a member's own ESP behind NAT marks a sound bill if it pays on the way out.
 At first a blocked member's fragments marked the bills too, though none was billed. The rows `ipsec_to_peer` and `srv6_to_peer` showed that, and the first was run again after the fix.

@@ -59,6 +59,8 @@ struct Hop {
   bool has_lost_time = false;    // As when it has come out of a tunnel.
   std::uint32_t first_word = 0;  // Of its UDP payload.
   std::string wrapping;          // In hex, from the EtherType on, if it is not plain IP.
+  std::uint16_t source_port = 0;
+  bool is_fragment = false;  // The first of its packet, in IPv4.
 };
 
 struct Outcome {
@@ -86,6 +88,8 @@ std::vector<std::uint8_t> frame_of(const Hop& hop) {
   inet_pton(is_ipv4 ? AF_INET : AF_INET6, hop.source.c_str(), &frame[ETH_HLEN + (is_ipv4 ? 12 : 8)]);
   inet_pton(is_ipv4 ? AF_INET : AF_INET6, hop.destination.c_str(), &frame[ETH_HLEN + (is_ipv4 ? 16 : 24)]);
   frame[ETH_HLEN + (is_ipv4 ? 20 : 40) + 8] = hop.first_word;
+  put16(ETH_HLEN + (is_ipv4 ? 20 : 40), hop.source_port);
+  if (hop.is_fragment) put16(ETH_HLEN + 6, 0x2000);
   if (hop.wrapping.empty()) return frame;
   const std::string bytes = absl::HexStringToBytes(absl::StrReplaceAll(hop.wrapping, {{" ", ""}}));
   frame.insert(frame.erase(frame.begin() + 12, frame.begin() + ETH_HLEN), bytes.begin(), bytes.end());
@@ -313,6 +317,26 @@ TEST_F(Verdicts, AnUploadThatNatTurnsAwayFromTheMachinePaysByItsFirstSource) {
   }
   EXPECT_THAT(send({{program->port_in, kBlockedMember, kRouter}, {program->side_out, kRouter, kOutside, 1}}),
               has({kPassed, kDropped}));
+}
+
+TEST_F(Verdicts, AnUploadThatPaysOnlyAsItLeavesInEspOverUdpLeavesAGap) {
+  for (const auto& [member, router, outside, is_cut] :
+       {std::tuple(kMember, kRouter, kOutside, false),
+        {kMember, kRouter, kOutside, true},
+        {kMemberOfIpv6, kRouterOfIpv6, kOutsideOfIpv6, false}}) {
+    for (const std::uint16_t port : {4499, 4500}) {
+      const std::uint64_t doubts = shared_.billing_doubts;
+      const Hop out{.code = program->side_out,
+                    .source = router,
+                    .destination = outside,
+                    .device = 1,
+                    .source_port = port,
+                    .is_fragment = is_cut};
+      EXPECT_THAT(send({{program->port_in, member, router}, out}),
+                  has({kPassed, kPassed}, {{egress(kFirst), kLength}}));
+      EXPECT_EQ(shared_.billing_doubts != doubts, port == 4500) << member << " " << is_cut;
+    }
+  }
 }
 
 TEST_F(Verdicts, AnUploadThatNatTurnsToAnotherMemberPaysBothEnds) {

@@ -45,15 +45,27 @@ bool has_returned(const Packet& packet, Frame& frame, bool is_port) {
 }
 
 // An IPsec policy or an SRv6 route adds its headers with no device, so no hook has seen the length before.
-bool is_wrapped_without_device(const Frame& frame) {
+// A later fragment of UDP has no ports, and may seem to have IPsec's. That costs only a gap.
+bool is_wrapped_without_device(Packet& packet, const Frame& frame) {
   constexpr unsigned kRoutingHeader = 43;
   constexpr unsigned kEsp = 50;
-  return (frame.protocol == kEsp || frame.protocol == kRoutingHeader) && is_own(frame.header.source);
+  constexpr std::uint16_t kEspInUdpPort = 4500;
+  auto protocol = static_cast<std::uint8_t>(frame.protocol);
+  std::uint32_t next = frame.ip_offset + frame.ip_header_bytes;
+  if (protocol == kFragment) {
+    const bool is_ipv4 = frame.header.source.family == Family::kIpv4;
+    if (!load(packet, is_ipv4 ? frame.ip_offset + 9 : next, protocol)) return false;
+    next += is_ipv4 ? 0 : 8;
+  }
+  std::uint16_t port = 0;
+  const bool is_in_udp =
+      protocol == octets::kUdp && load(packet, next, port) && be16toh(port) == kEspInUdpPort;
+  return (protocol == kEsp || protocol == kRoutingHeader || is_in_udp) && is_own(frame.header.source);
 }
 
 // Behind an uplink, the address after NAT comes before the one on the wire.
 Step take_unpaid(Packet& packet, Frame& frame) {
-  const bool has_grown = !shared().has_uplinks && is_wrapped_without_device(frame);
+  const bool has_grown = !shared().has_uplinks && is_wrapped_without_device(packet, frame);
   Address& address = frame.member(incoming_end());
   const bool keeps_own = shared().has_uplinks && slot_of(address) != kNoGroup;
   if (!keeps_own && !read_unpaid_address(packet, address)) return Step::kDrop;
