@@ -44,6 +44,6 @@ still go at once, and the others as they fall idle. The rule needs no new number
 **It does not make a move cheaper.** A region with traffic on the pools of nearly all shards moves them as before, and the random storms,
 which have four groups, no longer try that. `ScriptedNewOwner.GetsItsShardsBackSoon*` does, and so do 100 storms on three shards, for the caps alone. I looked for a scene that still misses, to keep as an
 expected failure: the one above with all shards in use, in several forms. None of about 130 runs missed, and I do not know why they differ so from the first row.
-The known issue stays listed, since the cost of a move is the same.
+The known issue stays listed, since the cost of a move is the same. [A scene with lost messages](bugs/moving-shards-cost-the-floor.md) was found later.
 
 Most of the other seconds under 93% had jumbo packets on a cap of 10 Mbps, whose [holes return each second](bugs/burst-returns-as-a-hole.md).

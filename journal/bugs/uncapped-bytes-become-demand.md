@@ -10,6 +10,6 @@ this may be what [ended two slow starts](slow-start-outruns-its-slice.md) at 3 a
 2 Gbps and 100 ms, on a busy machine, went from 100, 102, 79 and 98% to 101, 99, 95 and 91%, with no such leap.
 
 **What is left.** Only a TCP packet does so, since other traffic could redraw the simulator's schedules, which were not checked
-again. So its first report is still too high, as is any after less than a second with no cap. No test shows those.
+again. So its first report is still too high, as is any after less than a second with no cap. `FastTcp.KnownIssueNorIsWhatWasNotTcp` shows the first.
 
 **Test.** `FastTcp.WhatPassedWithNoCap*`.

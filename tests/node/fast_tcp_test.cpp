@@ -150,6 +150,22 @@ TEST_F(FastTcp, WhatPassedWithNoCapIsNoDemandOnceThereIsOne) {
   }
 }
 
+TEST_F(FastTcp, KnownIssueNorIsWhatWasNotTcp) {
+  const GroupLimits capped = server.gates().limits(group_of(kIn));
+  GroupLimits free = capped;
+  free.caps = {kUnlimited, kUnlimited};
+  server.gates().set_limits(server.now, group_of(kIn), free);
+  run(2s, std::vector(4, packet_to(1, kOffloaded)));
+  server.gates().set_limits(server.now, group_of(kIn), capped);
+  run(2s, {});
+  double highest = 0;
+  for (int i = 0; i < 40; ++i) {
+    run(kStep, {packet_to(1, kOffloaded / 2)});
+    highest = std::max<double>(highest, server.gates().find(kIn)->demand.rate());
+  }
+  known_issue::fails("uncapped-bytes-become-demand", [&] { EXPECT_LT(highest, kSliceBytes); });
+}
+
 TEST_F(FastTcp, OneReleaseIsShortHoweverMuchRoomAStallHasLeft) {
   run(15ms, std::vector(2, tcp(kOffloaded)));
   server.now += 10ms;

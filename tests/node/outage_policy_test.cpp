@@ -14,6 +14,15 @@ TEST_F(StandingPolicy, StopPassesNothing) {
   EXPECT_EQ(status().counters.outage_policy_time, 0s);
 }
 
+TEST_F(StandingPolicy, KnownIssueUnderStopSomeServerKeepsItsRoutes) {
+  found_with(kStop);
+  cut_everything();
+  run(2s);
+  const auto is_ready = [&](std::uint16_t i) { return s(i).server->status(now).ready; };
+  known_issue::fails("stop-withdraws-every-route",
+                     [&] { EXPECT_TRUE(is_ready(0) || is_ready(1) || is_ready(2)); });
+}
+
 TEST_F(StandingPolicy, PassUncappedLosesNoneOfThatAndPassesNothingElse) {
   found_with(kPassUncapped);
   cut_everything();

@@ -3,6 +3,7 @@
 
 #include "sim/story.h"
 #include "sim/trial.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -95,6 +96,11 @@ TEST(ScriptedOutlines, SpareAFullCapWhatWouldBeWithheldFromLevel3On) {
     EXPECT_LT(loss_with_a_zone(seed, kThirdLevel), 0.25);
     EXPECT_GT(loss_with_a_zone(seed, kSecondLevel), 0.35);
   }
+}
+
+TEST(ScriptedOutlines, KnownIssueAFullCapLosesUnderATenthOfASecondWithAZone) {
+  const double loss = loss_with_a_zone(0, kThirdLevel);
+  known_issue::fails("lost-zone-closes-pools", [&] { EXPECT_LT(loss, 0.1); });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // The outage policy `keep-slices`, from the packets. Four servers share a cap of 40 Mbps.
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -94,6 +95,14 @@ TEST_F(KeepSlices, WaiveNothingForAFailoverAPauseOrARestart) {
   story.script.fault(7s, "kill", "s1");
   story.script.fault(7100ms, "start", "s1");
   std::ignore = story.play();
+}
+
+TEST_F(KeepSlices, KnownIssueBeginWithoutADip) {
+  story.flood({0});
+  cut_everything(2s);
+  play();
+  ASSERT_GT(second(3s), 0.95);
+  known_issue::fails("kept-slices-begin-with-a-dip", [&] { EXPECT_GT(second(2s), 0.9); });
 }
 
 }  // namespace

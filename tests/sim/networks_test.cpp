@@ -6,6 +6,7 @@
 #include "scenario/script.h"
 #include "sim/random_plan.h"
 #include "sim/simulation.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -108,6 +109,21 @@ TEST(TwoNetworks, KeepEveryPromiseInRandomSchedules) {
     for (const Violation& violation : simulate(plan, {}).violations)
       ADD_FAILURE() << seed << ": " << violation.detail;
   }
+}
+
+TEST(TwoNetworks, KnownIssueLosingOneCostsUnderHalfAPercentOnALongerPath) {
+  Plan plan = busy_plan();
+  plan.conditions.delay = 2500us;
+  const Outcome calm = simulate(plan, {});
+  plan.mishaps.push_back({.kind = Mishap::Kind::kLostNetwork,
+                          .at = kLossAt,
+                          .length = 1h,
+                          .target = scenario::parse_node_list("a0-2").value()});
+  const Outcome outcome = simulate(plan, {});
+  EXPECT_EQ(outcome.leases_lost, 0);
+  const double part = forwarded(plan, outcome, 0) / forwarded(plan, calm, 0);
+  EXPECT_GT(part, 0.97);
+  known_issue::fails("lost-network-costs-round-trips", [&] { EXPECT_GT(part, 0.995); });
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "sim/random_plan.h"
 #include "sim/sharing_story.h"
 #include "sim/story.h"
+#include "support/known_issue.h"
 
 namespace tidegate::sim {
 namespace {
@@ -66,6 +67,32 @@ TEST(ScriptedNewOwner, GetsItsShardsBackSoonThoughTheirCapsAreFull) {
     ADD_FAILURE() << violation.detail;
   EXPECT_GT(returned_at, 1.4);
   EXPECT_LT(returned_at, 1.4 + 5);
+}
+
+// One of 160 such runs, with losses of 2 and 5%, missed.
+TEST(ScriptedNewOwner, KnownIssueGetsBusyShardsBackWithoutCostingTheFloor) {
+  Sharers region(8, 6s, 34);
+  region.plan.conditions.shards.count = 3;
+  region.plan.conditions.delay = 3ms;
+  region.plan.conditions.jitter = 2ms;
+  region.plan.conditions.loss = 0.05;
+  for (int i = 0; i < 6; ++i) {
+    const std::uint32_t group = region.script.add_group("g" + std::to_string(i), mbps(10));
+    region.offer(group, mbps(12), i % 2 == 0 ? 1500 : 8900, server_range(0, 8));
+  }
+  region.script.fault(1s, "pause", "a0");
+  region.script.fault(1400ms, "resume", "a0");
+  double moved_at = 0;
+  const auto watch = [&](std::string_view line) {
+    if (line.find("more than its part") != std::string_view::npos) moved_at = std::stod(std::string(line));
+  };
+  const std::vector<Violation> violations = simulate(region.plan, {}, {.write = watch}).violations;
+  for (const Violation& violation : violations)
+    EXPECT_NEAR(to_seconds(violation.at) + 0.5, moved_at, 0.5)
+        << "no move is in its second: " << violation.detail;
+  known_issue::fails("moving-shards-cost-the-floor", [&] {
+    for (const Violation& violation : violations) ADD_FAILURE() << violation.detail;
+  });
 }
 
 }  // namespace

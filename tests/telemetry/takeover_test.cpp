@@ -1,4 +1,5 @@
 // A standby goes on with the record of a process that was killed.
+#include "support/known_issue.h"
 #include "telemetry/usage_fixture.h"
 
 namespace tidegate::telemetry {
@@ -51,6 +52,22 @@ TEST_F(TakeoverTest, ALogThatEndsAnywhereElseLeavesAGap) {
     EXPECT_THAT(gaps(report()), Not(before));
     region.run(5s);
   }
+}
+
+// With no standby, the kernel has forwarded evenly by the outage policy for two intervals.
+TEST_F(TakeoverTest, KnownIssueWhatPassedWithNoDaemonIsBilledWhenItPassed) {
+  constexpr std::uint64_t kBytes = 1'000'000'000'000;
+  constexpr Duration kOrphaned = 2 * kInterval * 1s;
+  region.kill(kS1);
+  region.run(kOrphaned);
+  region.start(kS1);
+  region.recorder(kS1).take_leftover({region.time_at(kS1) - kOrphaned - 400ms, {passing(kAcme, kBytes)}});
+  region.run(3s);
+  settle();
+  ASSERT_EQ(billed_for_it(), kBytes);
+  EXPECT_THAT(gaps(report()), Not(IsEmpty()));
+  known_issue::fails("orphaned-bytes-are-dated-at-the-crash",
+                     [&] { EXPECT_THAT(ingress(report()).bytes, testing::Each(testing::Lt(kBytes))); });
 }
 
 }  // namespace
