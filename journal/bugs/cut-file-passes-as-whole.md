@@ -38,4 +38,4 @@ A file without that column, which is cut between rows or inside its last column,
 So it is for an export that is cut after someone has sorted its `true` upwards, or has added a row above the cut.
 A script that writes files can add the column itself.
 
-A second model read this argument and found it sound. It also cut an export at every byte on a real region. As written, no cut lost a group. With semicolons it passed as empty if cut inside its header. With every cell quoted it did too, or if cut right after the header, and it kept one group if cut after the first row's last comma. The last two have the column, so the argument does not cover them.
+A second model read this argument and found it sound. It also cut an export at every byte on a real region. As written, no cut lost a group. With semicolons it passed as empty if cut inside its header. With every cell quoted it did too, or if cut right after the header, and it kept one group if cut after the first row's last comma. The last two have the column, and are now refused: `GroupsFile.SoIsOneWithEveryCellQuoted`. A file that is cut inside its header has no groups, so it changes nothing, and `--replace` refuses it.

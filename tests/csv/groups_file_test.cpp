@@ -171,6 +171,16 @@ TEST(GroupsFile, AnExportThatASpreadsheetSavedIsRefusedIfItIsCutAfterItsHeader) 
   }
 }
 
+TEST(GroupsFile, SoIsOneWithEveryCellQuoted) {
+  std::string whole = '"' + absl::StrReplaceAll(marked_export(), {{",", "\",\""}, {"\n", "\"\n\""}});
+  whole.pop_back();
+  ASSERT_EQ(read_groups(whole).groups, sample());
+  for (std::size_t size = whole.find('\n'); size < whole.size(); ++size) {
+    const GroupsFile file = read_groups(whole.substr(0, size));
+    EXPECT_TRUE(!file.problems.empty() || file.groups == sample()) << whole.substr(0, size);
+  }
+}
+
 TEST(GroupsFile, AnEditedExportIsNotTakenForACutOne) {
   const std::string whole = marked_export();
   const std::string header = whole.substr(0, whole.find("acme"));

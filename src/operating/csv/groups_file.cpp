@@ -258,8 +258,8 @@ class EndMarks {
 
   // A row without a line end may have lost its mark to the cut.
   [[nodiscard]] bool show_a_cut(std::string_view bytes) const {
-    const bool has_column =
-        earlier_ > 0 || bytes.substr(0, bytes.find_first_of("\r\n")).ends_with("last_row");
+    const std::string_view header = bytes.substr(0, bytes.find_first_of("\r\n"));
+    const bool has_column = earlier_ > 0 || header.ends_with("last_row") || header.ends_with("last_row\"");
     return has_column && last_ == 0 && unmarked_ <= (bytes.ends_with('\n') ? 0 : 1);
   }
 
