@@ -160,9 +160,11 @@ class Queues(RouterTest):
         later = sum(seen < at < seen + 1 for at in flow.times)
         self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
-    def flow_behind_a_stall_during_a_long_wait(self, room, stall_s):
+    def flow_behind_a_stall_during_a_long_wait(self, room, stall_s, other_classes=()):
         self.lay(cap=None)
         slow_down("wan0", "1gbit")
+        for name in other_classes:
+            run(f"tc class add dev wan0 parent 1: classid {name} htb rate 1gbit", "router")
         run(f"tc qdisc add dev wan0 parent 1:1 pfifo limit {room}", "router")
         run("ip link add upper up link wan0 type macvlan", "router")
         run(f"ip route add {OUTSIDE[0]} dev upper", "router")
@@ -182,8 +184,12 @@ class Queues(RouterTest):
         flow = self.flow_behind_a_stall_during_a_long_wait(600, 0)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    def test_known_issue_and_if_the_queue_holds_over_half_a_second(self):
-        flow = self.flow_behind_a_stall_during_a_long_wait(1000, 0.8)
+    def test_and_if_the_whole_device_stalls_for_over_a_second(self):
+        flow = self.flow_behind_a_stall_during_a_long_wait(10_000, 1.5)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP)
+
+    def test_known_issue_and_if_the_queue_holds_over_half_a_second_in_one_class_of_several(self):
+        flow = self.flow_behind_a_stall_during_a_long_wait(1000, 0.8, ["1:2"])
         self.expect_known_excess(fullest_second(flow), STRICT + 1000 * 8 * LENGTH / CAP)
 
     def test_a_members_slow_class_costs_a_cap_with_room_nothing_during_that_wait(self):

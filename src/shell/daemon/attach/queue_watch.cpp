@@ -220,6 +220,7 @@ std::size_t QueueWatch::read_queues() {
     ++qdiscs;
     const auto header = netlink::value_of<tcmsg>(entry);
     const Qdisc qdisc = read_qdisc(entry.substr(std::min(entry.size(), sizeof header)));
+    if (qdisc.kind == "noqueue" && header.tcm_parent == TC_H_ROOT) waits_.set_seen(header.tcm_ifindex, {});
     if (header.tcm_parent == TC_H_CLSACT || qdisc.kind == "noqueue") return;
     Queues& queues = present[header.tcm_ifindex];
     Queues& before = queues_.try_emplace(header.tcm_ifindex, Queues{.drops = qdisc.drops}).first->second;
@@ -247,7 +248,8 @@ std::size_t QueueWatch::read_queues() {
     if (scope == Scope::kClass && held.bytes > 0) queues.in_classes.push_back(held);
     Instant oldest = listed_at;
     for (const KernelQueue& one : queues.in_classes) oldest = std::min(oldest, one.oldest);
-    waits_.set_known_wait(header.tcm_ifindex, listed_at - oldest);
+    queues.classes += scope == Scope::kClass ? 1 : 0;
+    waits_.set_seen(header.tcm_ifindex, {all.oldest, listed_at - oldest, queues.classes > 1});
     queues.may_drop_later |= !drops_only_newcomers(qdisc.kind);
     queues.is_timed |= qdisc.kind == "fq" || qdisc.kind == "etf" || qdisc.kind == "taprio";
   };

@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kCheckGap = 10ms;
 constexpr Duration kListensOnFor = 100ms;  // The watch may have waited between two looks, not in one.
+constexpr Duration kNoWait = 2 * ExitState::kWaitStep;  // A packet that has not waited can count so much.
 
 }  // namespace
 
@@ -33,36 +34,71 @@ void WaitGauge::set_exits(std::vector<Exit> exits) {
   exits_ = std::move(exits);
 }
 
-void WaitGauge::collect(Instant now, int device) {
-  wrapped_at(collected_at_, device).set(now);
+void WaitGauge::set_seen(int device, Seen seen) {
+  const std::scoped_lock lock(mutex_);
+  wrapped_at(timings_, device).seen = seen;
+}
+
+WaitGauge::Timing& WaitGauge::follow(Instant now, int device) {
+  Timing& timing = wrapped_at(timings_, device);
   std::atomic<std::uint32_t>& longest = wrapped_at(program_.shared->exits, device).longest_wait;
-  std::uint32_t& steps = wrapped_at(steps_, device);
-  if (longest.load() != 0) steps = std::max(steps, longest.exchange(0));
+  if (longest.load() == 0) return timing;
+  const std::uint32_t steps = longest.exchange(0);
+  const Duration wait = steps * ExitState::kWaitStep;
+  timing.seen.oldest = wait <= kNoWait ? kNever : now - wait;
+  timing.steps = std::max(timing.steps, steps);
+  timing.steps_since_taken = std::max(timing.steps_since_taken, steps);
+  return timing;
+}
+
+void WaitGauge::collect(Instant now, int device) {
+  const std::scoped_lock lock(mutex_);
+  Timing& timing = follow(now, device);
+  timing.collected_at = now;
+  timing.steps = 0;
 }
 
 // If no timed packet has left, another filter may have erased their times.
 Duration WaitGauge::take_longest_wait(int device, Instant since) {
   const Instant from = listens_from_;
-  const std::uint32_t steps = std::exchange(wrapped_at(steps_, device), 0);
+  const std::scoped_lock lock(mutex_);
+  const std::uint32_t steps = std::exchange(wrapped_at(timings_, device).steps_since_taken, 0);
   if (steps == 0 || from == kNever || from != listens_from_.load()) return Duration::max();
   return steps * ExitState::kWaitStep + (std::max(from, since) - since);
 }
 
 // A backlog that has left must be paid for within its second, however late the watch is. As with a class,
-// nothing may have slowed it. A packet that has not waited at all can count two steps.
+// nothing may have slowed it.
+double WaitGauge::part_for(Instant now, int device) {
+  using Scope = QueueSurcharge::Scope;
+  const Timing& timing = follow(now, device);
+  const Seen& seen = timing.seen;
+  const Duration timed = timing.steps * ExitState::kWaitStep;
+  const Duration unwatched = now - timing.collected_at;
+  if (unwatched <= kNoWait) return 0;
+
+  // The queue's bytes are unknown, so all caps pay. One that is under half full loses nothing to another
+  // class.
+  const Duration fresh = std::min(timed - seen.in_classes, unwatched);
+  const double part =
+      fresh <= kNoWait ? 0 : std::min(QueueSurcharge::part_for(Scope::kClass, to_seconds(fresh)), 0.5);
+  if (seen.has_several_classes) return part;
+
+  // Packets from before the wait have no times, and a queue that stands still shows none.
+  const ExitState& exit = wrapped_at(program_.shared->exits, device);
+  const bool none_has_left = timed == 0s && exit.is_used.get() && exit.has_queue.get();
+  const Instant oldest =
+      std::min(seen.oldest, none_has_left ? std::max(listens_from_.load(), timing.collected_at) : now);
+  const Duration wait = std::max(timed, now - std::min(oldest, now));
+  return wait <= kNoWait ? part : std::max(part, QueueSurcharge::part_for(Scope::kDevice, to_seconds(wait)));
+}
+
 void WaitGauge::raise_surcharges(Instant now) {
   const std::scoped_lock lock(mutex_);
   for (const Exit& exit : exits_) {
-    Duration wait{};
-    for (const int device : exit.below) {
-      const std::uint32_t steps = wrapped_at(program_.shared->exits, device).longest_wait.load();
-      const Duration timed = steps * ExitState::kWaitStep - wrapped_at(known_waits_, device).get();
-      wait = std::max(wait, std::min(timed, now - wrapped_at(collected_at_, device).get()));
-    }
-    if (wait <= 2 * ExitState::kWaitStep) continue;
-    // The queue's bytes are unknown, so all caps pay. One that is under half full must lose nothing.
-    const double part =
-        std::min(QueueSurcharge::part_for(QueueSurcharge::Scope::kClass, to_seconds(wait)), 0.5);
+    double part = 0;
+    for (const int device : exit.below) part = std::max(part, part_for(now, device));
+    if (part == 0) continue;
     ExitState& state = wrapped_at(program_.shared->exits, exit.device);
     state.surcharge_bytes.update(UINT32_MAX);
     state.surcharge.update(

@@ -31,23 +31,35 @@ class WaitGauge {
   // Call it just as that device's counters are read.
   void collect(Instant now, int device);
 
-  // How long the packets in that device's classes had waited by then. So much is no sign of a new stall.
-  void set_known_wait(int device, Duration wait) { wrapped_at(known_waits_, device).set(wait); }
+  // What the last look has found at a device.
+  struct Seen {
+    Instant oldest = kNever;  // Of the packets in its queue as a whole.
+    Duration in_classes{};    // So long a wait is no sign of a new stall.
+    bool has_several_classes = false;
+  };
+  void set_seen(int device, Seen seen);
 
   // No member's packet that left that device before collect() has waited longer. It leaves out those that
   // the last call, which was at `since`, has covered.
   [[nodiscard]] Duration take_longest_wait(int device, Instant since);
 
  private:
+  struct Timing {
+    Seen seen;  // Its `oldest` moves on as timed packets leave.
+    Instant collected_at;
+    std::uint32_t steps = 0;              // The longest wait since then,
+    std::uint32_t steps_since_taken = 0;  // and since take_longest_wait().
+  };
+
   void run(const std::stop_token& stop);
+  Timing& follow(Instant now, int device);
+  [[nodiscard]] double part_for(Instant now, int device);
   void raise_surcharges(Instant now);
 
   const Program& program_;
-  std::array<std::uint32_t, kExits> steps_{};  // Collected from ExitState::longest_wait.
-  std::array<Published<Instant>, kExits> collected_at_{};
-  std::array<Published<Duration>, kExits> known_waits_{};
-  std::mutex mutex_;
-  std::vector<Exit> exits_;  // Under `mutex_`.
+  std::mutex mutex_;  // For these two.
+  std::vector<Exit> exits_;
+  std::array<Timing, kExits> timings_{};
   std::atomic<Instant> listens_from_ = kNever;
   std::jthread thread_;
 };
