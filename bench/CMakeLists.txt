@@ -2,6 +2,12 @@
 add_executable(config_bench config_bench.cpp)
 target_link_libraries(config_bench PRIVATE tidegate_config)
 
+add_executable(members_bench members_bench.cpp)
+target_link_libraries(members_bench PRIVATE tidegate_config)
+
+add_executable(busy_backup busy_backup.cpp)
+target_link_libraries(busy_backup PRIVATE tidegate_consensus tidegate_telemetry)
+
 add_library(bench_server STATIC packet_path/server.cpp packet_path/traffic.cpp)
 target_link_libraries(bench_server PUBLIC tidegate_node)
 

@@ -686,3 +686,9 @@ offering the cap, and [one flow did not](bugs/one-flow-backs-off.md) in one run 
 | --- | --- | --- |
 | `Ports.RecordedMessagesDoNoHarmWhenReplayedCutShortOrRedirected` | Every node must turn away every copy. Before, the receiver took the whole ones. It counts the refused and the shed together | A datagram that names a peer with no session cannot be told from one sent before a restart, and is shed |
 | `OtherVersion.IsNamedByStatusUntilItIsUpgraded` | Its frame has version 7, not 6 | 6 is now that of sealed frames |
+
+## For usage in backups
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `NewPlace.ARestoredRegionBillsTheLostOnesUsageOnceItIsAdopted` | It restores with `--without-usage`. The assertions stand | It expects an empty bill until the adoption. A new test restores the usage |

@@ -81,7 +81,7 @@ TEST_F(NewPlace, ARestoredRegionBillsTheLostOnesUsageOnceItIsAdopted) {
   allocator.reset();
 
   found_empty();
-  ask({"restore", backup, "--discard-later-changes", "--timeout", "30"});
+  ask({"restore", backup, "--discard-later-changes", "--without-usage", "--timeout", "30"});
   server.emplace(command("server", "s0"));
   const std::string lost = region_kept_aside();
   EXPECT_EQ(billed(), 0);
@@ -90,6 +90,38 @@ TEST_F(NewPlace, ARestoredRegionBillsTheLostOnesUsageOnceItIsAdopted) {
   EXPECT_THAT(ask({"foreign-usage", "adopt", lost}), testing::StartsWith("No usage of region"));
   EXPECT_TRUE(wait_until(kPatience, [&] { return billed() == bytes; }));
   EXPECT_TRUE(wait_until(kPatience, [&] { return ask({"status"}).starts_with("Healthy"); }));
+}
+
+TEST_F(NewPlace, ABackupBringsTheBillBackAfterTheLossOfEveryDisk) {
+  found();
+  ASSERT_EQ(api(30s).edit_group("acme", {.quota = 1'000'000'000, .over_quota = Rate{10'000'000}}).status(),
+            absl::OkStatus());
+  ASSERT_TRUE(wait_until(kPatience, [&] {  // Without its server, the bill is the book's alone.
+    server.emplace(command("server", "s0"));
+    const bool is_counted =
+        sink.gets_packet_via(ports[3]) && wait_until(kPatience, [&] { return billed() > 0; });
+    server.reset();
+    return is_counted && billed() > 0;
+  }));
+  const std::string backup = scratch.path() / "backup";
+  EXPECT_THAT(ask({"backup", backup, "--timeout", "30"}), testing::HasSubstr("Intervals of usage"));
+  std::int64_t bytes = 0;
+  ASSERT_TRUE(wait_until(kPatience, [&] { return (bytes = billed()) > 0; }));
+  allocator.reset();
+
+  std::filesystem::remove_all(scratch.path() / "disks" / "s0");
+  found_empty();
+  server.emplace(command("server", "s0"));
+  ASSERT_TRUE(wait_until(kPatience, [&] { return api(5s).get("/v1/backup/usage").ok(); }));
+  for (int time = 0; time < 2; ++time) {
+    EXPECT_THAT(ask({"restore", backup, "--discard-later-changes", "--timeout", "30"}),
+                testing::HasSubstr("added to the bills.\n"));
+  }
+  EXPECT_TRUE(wait_until(kPatience, [&] { return billed() == bytes; })) << billed() << " of " << bytes;
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    const auto quota = api(5s).get("/v1/groups/acme/quota");
+    return quota.ok() && nlohmann::json::parse(*quota)["used_bytes"] == bytes;
+  })) << api(5s).get("/v1/groups/acme/quota").value_or("");
 }
 
 TEST_F(NewPlace, NodesAreFoundWhereTheFileNowHasThem) {

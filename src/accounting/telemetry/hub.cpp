@@ -138,6 +138,8 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       survive(complain_, [&] { foreign_usage_.learn(message.answer().inventory()); });
       gatherer_.receive(now, from, message);
       region_ids_.learn(message.answer().inventory());
+    } else if (from.role == Role::kAllocator && message.answer().has_inventory()) {
+      reconciler_.want_all();
     } else if (from.role == Role::kServer && message.answer().has_running_since()) {
       if (clock_.is_set()) book_.note_running(from.index, clock_.second_at(now));
     } else if (from.role == Role::kServer && is_word_of_unbilled_second(message.answer())) {
@@ -191,6 +193,7 @@ void Hub::tick(Instant now) {
   });
   if (now < next_flush_) return;
   next_flush_ = now + kFlushInterval;
+  tell_of_restore();
   rates_.forget_unused(now);
   if (clock_.is_set()) {
     std::erase_if(left_seconds_, [&](const auto& left) {

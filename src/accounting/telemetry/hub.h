@@ -12,6 +12,7 @@
 #include "telemetry/billing/bookkeeper.h"
 #include "telemetry/billing/recovery/foreign_usage.h"
 #include "telemetry/billing/recovery/reconciler.h"
+#include "telemetry/billing/recovery/usage_backup.h"
 #include "telemetry/billing/usage_report.h"
 #include "telemetry/clock/region_clock.h"
 #include "telemetry/events/held_events.h"
@@ -147,9 +148,18 @@ class Hub {
   [[nodiscard]] absl::Status decide_foreign_usage(Instant now, const wire::Question::Decision& decision,
                                                   std::optional<NodeId> server, ForeignUsage::Done done);
 
+  // For backups. The first has servers hand in their seconds up to `until`, and returns how many are awaited.
+  // The others take one step, and return whether the part is complete.
+  [[nodiscard]] absl::Status check_fit_for_backups() const;
+  absl::StatusOr<std::size_t> collect_for_backup(Instant now, Second until);
+  absl::StatusOr<bool> back_up(Instant now, RegionIdentity region, PartReader& reader);
+  absl::StatusOr<bool> restore(Instant now, RegionIdentity region, PartWriter& writer);
+
  private:
   [[nodiscard]] static absl::Status storage_failure();
   void flush();
+  void tell_of_restore();
+  [[nodiscard]] UsageQuery gap_query(Instant now);  // Without groups or a span.
   void ask_for_explain(Instant now, Inquiry inquiry, Gatherer::Done done);
   void explain_seconds(Instant now, Serial serial, Span span, Done<Explanation> done, bool with_other_ends);
   [[nodiscard]] wire::Answer answer(Instant now, const wire::Question& question);
@@ -196,6 +206,7 @@ class Hub {
   Instant in_step_at_ = kLongAgo;
   std::uint64_t roster_in_step_ = 0;  // It has missed no roster since this version.
   Instant next_flush_ = kLongAgo;
+  int restore_notices_ = 0;    // That it has yet to send.
   bool has_old_disk_ = false;  // Until the book has noted that, which takes the region's time.
 
   // However many pages and scrapers want the busiest caps, the servers are asked once a second at most.

@@ -41,17 +41,22 @@ void Hub::note_in_step(Instant now, std::uint64_t fresh_steps) {
   survive(complain_, [&] { book_.follow_roster(roster_, previous, clock_.second_at(before)); });
 }
 
-void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
-  if (!is_whole()) {
-    return done(absl::UnavailableError("this replica is still copying usage from the others"));
-  }
-  UsageQuery query{.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)},
-                   .horizon = horizon_at(now),
-                   .last_given = subject.last_given,
+UsageQuery Hub::gap_query(Instant now) {
+  UsageQuery query{.horizon = horizon_at(now),
                    .undecided = book_.undecided(),
                    .lost_aside = foreign_usage_.lost(),
                    .doubted = clock_.stop_log().doubted()};
   for (const NodeId server : servers_) query.roster.insert(server.index);
+  return query;
+}
+
+void Hub::usage(Instant now, const UsageSubject& subject, Span span, Done<UsagePage> done) {
+  if (!is_whole()) {
+    return done(absl::UnavailableError("this replica is still copying usage from the others"));
+  }
+  UsageQuery query = gap_query(now);
+  query.span = {interval_of(span.from), interval_of(span.until + kInterval - 1)};
+  query.last_given = subject.last_given;
   UsagePage page;
   absl::Status chosen = storage_failure();
   survive(complain_, [&] {
@@ -226,7 +231,8 @@ void Hub::preview(Instant now, Span span, std::span<const Key> keys,
 }
 
 bool Hub::has_earlier_region_in(Second second, const Previews& previews) {
-  if (const Second founded = book_.lost_history().founded; founded != 0 && founded < second) return false;
+  const Second founded = book_.lost_history().founded;
+  if (founded != 0 && founded + kFoundingTime < second) return false;
   const Second start = interval_of(second);
   bool has_some = true;
   survive(complain_, [&] {

@@ -36,6 +36,8 @@ wire::Answer Recorder::answer(Instant now, NodeId from, const wire::Question& qu
     return {};
   }
   if (!question.statements().preview()) booked_until_[from] = question.statements().after();
+  if (!question.statements().preview() && statements_.close_early(question.statements().until()))
+    save(/*durably=*/false);
   wire::Answer list = statements_for(from, question.statements());
   if (question.statements().preview() || !list.has_statements()) return list;
   avoid_booked_second(from);

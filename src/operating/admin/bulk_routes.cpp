@@ -11,11 +11,13 @@
 #include "admin/importer.h"
 #include "admin/limits.h"
 #include "admin/routes.h"
+#include "admin/usage_parts.h"
 #include "base/status.h"
 #include "client/api_client.h"
 #include "config/quota.h"
 #include "config/state/identity.h"
 #include "consensus/snapshots/backup.h"
+#include "consensus/snapshots/backup_file.h"
 #include "csv/groups_file.h"
 #include "node/allocator_node.h"
 #include "wire/features.h"
@@ -72,7 +74,8 @@ absl::StatusOr<Load> read_backup(const Request& request) {
     return absl::InvalidArgumentError(
         "discard_later_changes: must be true, as a restore undoes every change to groups since the backup");
   }
-  const auto image = consensus::open_backup(request.body);
+  const auto groups = groups_in(request.body);
+  const auto image = groups.ok() ? consensus::open_backup(*groups) : groups.status();
   const auto view = image.ok() ? read_image(*image) : image.status();
   if (!view.ok()) return in_context("backup", absl::InvalidArgumentError(view.status().message()));
   std::vector<ImportRow> rows = rows_of(view->groups);
@@ -206,10 +209,14 @@ class Loader {
  public:
   using Reader = absl::StatusOr<Load> (*)(const Request&);
 
+  explicit Loader(std::shared_ptr<UsageParts> usage) : usage_(std::move(usage)) {}
+
   absl::Status load(Reader read, const NodeLink& link, const Request& request, const Reply& reply) {
     std::unique_lock lock(busy_, std::try_to_lock);
     if (!lock) return absl::ResourceExhaustedError("this replica is busy with another import or restore");
     absl::StatusOr<http::Response> response = read_and_apply(read, link, request);
+    if (response.ok() && response->status == 200 && consensus::has_usage(request.body))
+      response = add_usage(*response, link, request);
     lock.unlock();  // Before the answer, which the caller's next import may follow at once.
     reply(response.ok() ? *std::move(response) : http::error_response(response.status()));
     ::malloc_trim(0);  // Or each of the threads that take turns here would keep what it once needed.
@@ -240,6 +247,14 @@ class Loader {
     }
     if (!answer.contains("outage_policy")) return response;
     TIDEGATE_ASSIGN(answer["version"], restore_policy(*policy, link, request));
+    return json_response(answer);
+  }
+
+  // A repeat of the call does this again, and so completes it.
+  absl::StatusOr<http::Response> add_usage(const http::Response& groups, const NodeLink& link,
+                                           const Request& request) {
+    Json answer = Json::parse(groups.body);
+    TIDEGATE_ASSIGN(answer["usage"], usage_->restore_all(link, request));
     return json_response(answer);
   }
 
@@ -303,6 +318,7 @@ class Loader {
     return response_to(first);
   }
 
+  std::shared_ptr<UsageParts> usage_;
   std::mutex busy_;
   ImportProgress progress_;
 };
@@ -319,8 +335,9 @@ absl::Status export_groups(const NodeLink& link, const Request& /*request*/, con
   return absl::OkStatus();
 }
 
-absl::Status back_up(const CountQuotas& count_quotas, const NodeLink& link, const Request& /*request*/,
-                     const Reply& reply) {
+absl::Status back_up(const CountQuotas& count_quotas, const std::shared_ptr<UsageParts>& usage,
+                     const NodeLink& link, const Request& request, const Reply& reply) {
+  TIDEGATE_ASSIGN(const bool without_usage, query_flag(request, "without_usage"));
   const auto start = [](Instant now, AllocatorNode& node, const auto& finish) {
     node.backup(now, [finish](Instant, auto bytes) { finish(std::move(bytes)); });
   };
@@ -330,20 +347,24 @@ absl::Status back_up(const CountQuotas& count_quotas, const NodeLink& link, cons
   count_quotas([counts](std::string part) { counts->set_value(std::move(part)); });
   if (auto future = counts->get_future(); future.wait_for(kLongestCount) == std::future_status::ready)
     consensus::append_to_backup(future.get(), bytes);
-  reply({.content_type = "application/octet-stream", .body = std::move(bytes)});
+  http::Response backup{.content_type = "application/octet-stream", .body = std::move(bytes)};
+  if (!without_usage) TIDEGATE_TRY(usage->add_to_backup(link, request, backup));
+  reply(std::move(backup));
   return absl::OkStatus();
 }
 
 }  // namespace
 
-void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas count_quotas) {
+void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas count_quotas,
+                     UsageBackups* usage_backups) {
   using enum http::Access;
   const auto add_slow = [&router](http::Route route) {
     route.timeout = kBulkAttempt;
     route.slow = true;
     router.add(std::move(route));
   };
-  const auto loader = std::make_shared<Loader>();
+  const auto usage = std::make_shared<UsageParts>(usage_backups);
+  const auto loader = std::make_shared<Loader>(usage);
   const Action import = std::bind_front(&Loader::load, loader, &read_csv);
   const Action restore = std::bind_front(&Loader::load, loader, &read_backup);
   add_slow({"POST", "/v1/import", kWrite, handler(link, import, {"dry_run", "replace", "allow_mass_delete"}),
@@ -351,7 +372,12 @@ void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas cou
   add_slow({"POST", "/v1/restore", kWrite, handler(link, restore, {"dry_run", "discard_later_changes"}),
             kMaxBulkBodyBytes});
   add_slow({"GET", "/v1/export", kRead, handler(link, export_groups)});
-  add_slow({"GET", "/v1/backup", kRead, handler(link, std::bind_front(back_up, std::move(count_quotas)))});
+  add_slow({"GET", "/v1/backup", kRead,
+            handler(link, std::bind_front(back_up, std::move(count_quotas), usage), {"without_usage"})});
+  add_slow({"GET", "/v1/backup/usage", kRead,
+            handler(link, std::bind_front(&UsageParts::give, usage), {"after"})});
+  add_slow({"POST", "/v1/restore/usage", kWrite, handler(link, std::bind_front(&UsageParts::take, usage)),
+            consensus::kMaxUsagePartBytes});
   const Action progress = [loader](const NodeLink&, const Request&, const Reply& reply) {
     reply(json_response(loader->progress()));
     return absl::OkStatus();

@@ -8,7 +8,8 @@ namespace tidegate::admin {
 void add_group_routes(http::Router& router, const NodeLink& link);  // One group at a time, and lists.
 
 // Import, export, backup and restore.
-void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas count_quotas);
+void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas count_quotas,
+                     UsageBackups* usage_backups);
 
 // Adding and removing nodes.
 void add_fleet_routes(http::Router& router, const NodeLink& link, RemovalCheck check_removal);

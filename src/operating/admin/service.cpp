@@ -39,7 +39,7 @@ class RunningService final : public AdminService {
     TIDEGATE_TRY(tokens_.status());
     add_routes(router);
     admin::add_fleet_routes(router, link_, std::move(host.check_removal));
-    admin::add_bulk_routes(router, link_, std::move(host.count_quotas));
+    admin::add_bulk_routes(router, link_, std::move(host.count_quotas), host.usage_backups);
     admin::add_limits_routes(router, link_);
     admin::add_upgrade_routes(router, link_);
     admin::add_outage_policy_routes(router, link_);

@@ -14,6 +14,7 @@
 namespace tidegate {
 
 class AllocatorNode;
+class UsageBackups;
 
 // Work for the thread that owns the node. It must be brief, as leases wait behind it.
 using NodeTask = std::function<void(Instant now, AllocatorNode& node)>;
@@ -43,6 +44,7 @@ struct AdminOptions {
   HostProblems host_notes = host_problems;  // These leave the region healthy.
   RemovalCheck check_removal = [](NodeId, const std::vector<NodeId>&, bool) { return absl::OkStatus(); };
   CountQuotas count_quotas = [](const auto& done) { done(""); };
+  UsageBackups* usage_backups = nullptr;  // It must outlive the service.
 };
 
 // Copies what `status` goes by, on the node's thread. What it returns counts the problems, on any.

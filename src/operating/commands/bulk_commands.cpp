@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
@@ -7,10 +6,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
+#include "commands/backups.h"
 #include "commands/families.h"
 #include "commands/output.h"
 #include "commands/text_table.h"
-#include "consensus/snapshots/backup.h"
 #include "net/fd.h"
 
 namespace tidegate::commands {
@@ -100,15 +99,18 @@ void print_differences(const Json& answer, bool all) {
     print(fmt::format("The import would be refused: {}.\n", printable(cell(answer["warning"]))));
 }
 
-void run_load(const Load& load, http::Request request) {
+// `backup` is null for an import, and if the usage is to stay as it is.
+void run_load(const Load& load, http::Request request, BackupFile* backup = nullptr) {
   ApiClient client = connect(*load.target);
   request.method = "POST";
   request.query["dry_run"] = fmt::to_string(load.dry_run);
-  request.body = read_input(load.file);
   const http::Response response = send_showing_progress(client, std::move(request));
   if (!http::status_of(response).ok()) report_refusal(load, response);
 
-  const Json answer = Json::parse(response.body);
+  Json answer = Json::parse(response.body);
+  if (backup != nullptr && backup->has_usage())
+    answer["usage"] = load.dry_run ? backup->describe_usage() : backup->restore_usage(client);
+  const std::string usage = usage_in_words(answer.value("usage", Json()));
   for (const Json& column : answer.value("ignored_address_columns", Json::array())) {
     remark(fmt::format(
         "{}: the column {} is ignored, though it holds addresses. Only those under members get a cap\n",
@@ -121,13 +123,15 @@ void run_load(const Load& load, http::Request request) {
                     load.file, printable(cell(column))));
   }
   if (load.dry_run) {
-    load.target->json ? print(response.body) : print_differences(answer, load.all);
+    print(load.target->json ? to_text(answer) : usage);
+    if (!load.target->json) print_differences(answer, load.all);
     if (answer.contains("warning")) throw CLI::RuntimeError(1);  // As the import would.
     return;
   }
-  report_rollout(client, *load.target, *load.wait,
-                 fmt::format("Saved at version {}: {}.\n", cell(answer.at("version")), counts_of(answer)),
-                 answer);
+  report_rollout(
+      client, *load.target, *load.wait,
+      fmt::format("Saved at version {}: {}.\n{}", cell(answer.at("version")), counts_of(answer), usage),
+      answer);
 }
 
 void add_import(CLI::App& app) {
@@ -148,25 +152,35 @@ void add_import(CLI::App& app) {
     run_load(*load, {.path = "/v1/import",
                      .query = {{"replace", fmt::to_string(replace->as<bool>())},
                                {"allow_mass_delete", fmt::to_string(allow->as<bool>())}},
-                     .headers = {{"content-type", "text/csv"}}});
+                     .headers = {{"content-type", "text/csv"}},
+                     .body = read_input(load->file)});
   });
 }
 
 void add_restore(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("restore", "Put every group back as it is in a backup");
+  CLI::App& command =
+      *app.add_subcommand("restore", "Put every group back as it is in a backup, and add its usage");
   // Lets the restore go ahead. Off, as it undoes acknowledged changes. Give it once a dry run has shown them.
   // The gain was not measured. See "Imports and restores" in journal/spreading-changes.md.
   const auto* consent = command.add_flag("--discard-later-changes")
                             ->description("Agree to lose every change to groups since the backup");
-  command.callback([consent, load = add_load_options(command, "What `tidegate backup` wrote")] {
+  // Keeps a backup's bytes out of this region's bills. Off, as a lost region's revenue would stay lost. Give
+  // it when the backup's region still runs, and bills them itself. See journal/usage-in-backups.md.
+  const auto* without_usage = command.add_flag("--without-usage")->description("Restore the groups alone");
+  command.callback([consent, without_usage,
+                    load = add_load_options(command, "What `tidegate backup` wrote")] {
     if (!load->dry_run && !consent->as<bool>()) {
       fail(absl::InvalidArgumentError(
           "a restore undoes every change to groups since the backup: see them with --dry-run, and agree with "
           "--discard-later-changes"));
     }
-    run_load(*load, {.path = "/v1/restore",
-                     .query = {{"discard_later_changes", fmt::to_string(consent->as<bool>())}},
-                     .headers = {{"content-type", "application/octet-stream"}}});
+    BackupFile backup(load->file);
+    run_load(*load,
+             {.path = "/v1/restore",
+              .query = {{"discard_later_changes", fmt::to_string(consent->as<bool>())}},
+              .headers = {{"content-type", "application/octet-stream"}},
+              .body = backup.take_groups()},
+             without_usage->as<bool>() ? nullptr : &backup);
   });
 }
 
@@ -174,21 +188,11 @@ absl::Status check_export(std::string_view bytes) {
   return bytes.starts_with("name,mode,") ? absl::OkStatus() : absl::DataLossError("it is no table of groups");
 }
 
-absl::Status check_backup(std::string_view bytes) { return consensus::open_backup(bytes).status(); }
-
-bool is_standard_output(const std::string& file) {
-  struct stat named{};
-  struct stat output{};
-  return file == "-" || (::stat(file.c_str(), &named) == 0 && ::fstat(STDOUT_FILENO, &output) == 0 &&
-                         named.st_dev == output.st_dev && named.st_ino == output.st_ino);
-}
-
 // A file is replaced only by a whole answer, and not by a page that a gateway shows instead.
-void download(const Target& target, const std::string& path, absl::Status (*check)(std::string_view),
-              const std::string& file) {
+void write_export(const Target& target, const std::string& file) {
   ApiClient client = connect(target);
-  const std::string bytes = or_fail(client.call({.method = "GET", .path = path}, kBulkAttempt)).body;
-  if (const absl::Status sound = check(bytes); !sound.ok())
+  const std::string bytes = or_fail(client.call({.method = "GET", .path = "/v1/export"}, kBulkAttempt)).body;
+  if (const absl::Status sound = check_export(bytes); !sound.ok())
     fail(absl::UnavailableError(fmt::format("the answer was not saved: {}", std::string(sound.message()))));
   if (is_standard_output(file)) {
     print(bytes);
@@ -203,16 +207,18 @@ void download(const Target& target, const std::string& path, absl::Status (*chec
 void add_export(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Write every group as CSV");
   const auto* file = command.add_option("file", "Where to; by default standard output")->default_str("-");
-  command.callback([file, target = add_target_options(command)] {
-    download(*target, "/v1/export", check_export, file->as<std::string>());
-  });
+  command.callback(
+      [file, target = add_target_options(command)] { write_export(*target, file->as<std::string>()); });
 }
 
 void add_backup(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("backup", "Write a checksummed backup of a running region");
   const auto* file = command.add_option("file", "Where to, or - for standard output")->required();
-  command.callback([file, target = add_target_options(command)] {
-    download(*target, "/v1/backup", check_backup, file->as<std::string>());
+  // Makes a backup small and quick: the usage of 30,000 busy groups takes 90 MB a day. Off, as usage is the
+  // provider's revenue. Give it for a copy before a risky change. See journal/usage-in-backups.md.
+  const auto* without_usage = command.add_flag("--without-usage")->description("Save the groups alone");
+  command.callback([file, without_usage, target = add_target_options(command)] {
+    write_backup(*target, file->as<std::string>(), without_usage->as<bool>());
   });
 }
 

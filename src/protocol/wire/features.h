@@ -40,4 +40,7 @@ inline constexpr Feature kSealedTraffic{kThirdLevel};
 // The outage policy `keep-slices`, which the release before would save as `stop`.
 inline constexpr Feature kKeptSlices{kThirdLevel};
 
+// Backups carry usage, and the release before would refuse such a file.
+inline constexpr Feature kUsageInBackups{kThirdLevel};
+
 }  // namespace tidegate

@@ -175,6 +175,7 @@ absl::Status AllocatorDaemon::open_admin_port(const RegionFile& file) {
   };
   options.check_removal = std::bind_front(&Monitor::check_removal, monitor_.get());
   options.count_quotas = std::bind_front(&Monitor::count_quotas, monitor_.get());
+  options.usage_backups = monitor_->usage_backups();
   http::Router router;
   monitor_->add_routes(router);
   admin::add_key_routes(router, std::bind_front(&AllocatorDaemon::post, this),

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "config/state/machine.h"
 #include "monitor/answers.h"
+#include "monitor/book_backups.h"
 #include "monitor/foreign_usage_api.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
@@ -138,7 +139,16 @@ class AllocatorMonitor final : public Monitor {
     });
   }
 
+  UsageBackups* usage_backups() override { return &backups_; }
+
  private:
+  void post_for_backup(const BookBackups::Task& task) {
+    thread_.post([this, task](Instant now) {
+      const bool knows_region = feed_.groups().version() != 0;
+      task(now, knows_region ? keeper_.core() : nullptr, {seen_.region_id, feed_.groups().first_serial()});
+    });
+  }
+
   // Runs on the worker. It either returns an error or sees to the reply.
   using Call = absl::Status (AllocatorMonitor::*)(Instant, const http::Request&, const http::Reply&);
 
@@ -472,6 +482,7 @@ class AllocatorMonitor final : public Monitor {
   bool has_old_disk_ = thread_.host().trusts_disk;  // Until the hub has been told.
   RolloutWatch rollouts_;
   HubFeed feed_{local_now(), std::bind_front(&AllocatorMonitor::submit, this)};
+  BookBackups backups_{std::bind_front(&AllocatorMonitor::post_for_backup, this)};
   Look seen_{.at = kLongAgo};
   Instant next_look_ = kLongAgo;
   std::atomic<Instant> turned_at_ = local_now();

@@ -23,6 +23,7 @@ namespace tidegate {
 
 class AllocatorNode;
 class ServerNode;
+class UsageBackups;
 
 // How far a server's usage is on its disk.
 struct alignas(8) RecordMark {
@@ -104,6 +105,8 @@ class Monitor {
 
   // On an allocator: see CountQuotas in admin/service.h.
   virtual void count_quotas(const std::function<void(std::string)>& done) { done(""); }
+
+  [[nodiscard]] virtual UsageBackups* usage_backups() { return nullptr; }  // On an allocator.
 
   // On a server, from any thread: false while its usage cannot be written, or the disk is stuck.
   [[nodiscard]] virtual bool can_store(Instant /*now*/) const { return true; }

@@ -15,6 +15,7 @@
 #include "base/file_owner.h"
 #include "base/status.h"
 #include "net/background.h"
+#include "net/long_file.h"
 
 namespace tidegate {
 namespace {
@@ -36,7 +37,8 @@ void copy_access_list(const fs::path& from, int to) {
   if (size > 0) fsetxattr(to, kName, list.data(), size, 0);
 }
 
-absl::Status replace_file(const fs::path& path, std::string_view contents, const struct stat* old) {
+absl::Status replace_file(const fs::path& path, const std::function<absl::Status(int)>& fill,
+                          const struct stat* old) {
   std::string draft = path.string() + ".XXXXXX";
   const Fd file(mkostemp(draft.data(), O_CLOEXEC));
   if (!file) return errno_status("cannot create " + path.string());
@@ -46,11 +48,12 @@ absl::Status replace_file(const fs::path& path, std::string_view contents, const
     copy_access_list(path, file.get());
     fchmod(file.get(), S_IRUSR | S_IWUSR | (old->st_mode & (S_IRGRP | S_IROTH)));
   }
-  if (write_all(file.get(), contents) && fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0 &&
+  const absl::Status filled = fill(file.get());
+  if (filled.ok() && fsync(file.get()) == 0 && rename(draft.c_str(), path.c_str()) == 0 &&
       sync_folder_of(path)) {
     return absl::OkStatus();
   }
-  absl::Status failure = errno_status("cannot write " + path.string());
+  absl::Status failure = filled.ok() ? errno_status("cannot write " + path.string()) : filled;
   unlink(draft.c_str());
   return failure;
 }
@@ -109,20 +112,27 @@ absl::StatusOr<std::string> read_small_file(const std::filesystem::path& path, s
 }
 
 absl::Status write_private_file(const fs::path& path, std::string_view contents, Others others) {
+  const auto fill = [&](int fd) {
+    return write_all(fd, contents) ? absl::OkStatus() : errno_status("cannot write " + path.string());
+  };
+  return fill_private_file(path, fill, others);
+}
+
+absl::Status fill_private_file(const fs::path& path, const std::function<absl::Status(int fd)>& fill,
+                               Others others) {
   struct stat old{};
   if (stat(path.c_str(), &old) != 0) {
-    return errno == ENOENT ? replace_file(path, contents, nullptr)
+    return errno == ENOENT ? replace_file(path, fill, nullptr)
                            : errno_status("cannot create " + path.string());
   }
   if (S_ISREG(old.st_mode)) {
     if (others == Others::kShutOut) old.st_mode &= ~mode_t{S_IROTH};
     std::error_code error;
     const fs::path target = fs::canonical(path, error);
-    return replace_file(error ? path : target, contents, &old);
+    return replace_file(error ? path : target, fill, &old);
   }
   const Fd device(open(path.c_str(), O_WRONLY | O_CLOEXEC));
-  return device && write_all(device.get(), contents) ? absl::OkStatus()
-                                                     : errno_status("cannot write " + path.string());
+  return device ? fill(device.get()) : errno_status("cannot write " + path.string());
 }
 
 void keep_through_power_cut(const fs::path& path) {

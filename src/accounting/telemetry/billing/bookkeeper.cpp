@@ -43,11 +43,24 @@ void Bookkeeper::receive(Instant now, NodeId server, const wire::Answer& answer)
   ask(now, server);
 }
 
-void Bookkeeper::ask(Instant now, NodeId server) {
+std::size_t Bookkeeper::hurry(Instant now, Second until, const std::set<NodeId>& silent) {
+  constexpr std::size_t kAtOnce = 4;  // Their answers are booked before any other work.
+  std::vector<NodeId> behind;
+  for (const std::uint32_t index : roster_.servers()) {
+    const NodeId server = server_id(index);
+    if (booked_until(server) < until && !silent.contains(server)) behind.push_back(server);
+  }
+  for (std::size_t asked = 0; asked < std::min(kAtOnce, behind.size()); ++asked)
+    ask(now, behind[hurried_++ % behind.size()], until);
+  return behind.size();
+}
+
+void Bookkeeper::ask(Instant now, NodeId server, Second until) {
   wire::Envelope envelope;
   wire::Question::Statements& question =
       *envelope.mutable_telemetry()->mutable_question()->mutable_statements();
   question.set_after(booked_until(server));
+  question.set_until(until);
   region_ids_.add_to(now, question);
   outbox_.send(server, envelope);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "telemetry/billing/recovery/region_ids.h"
 #include "telemetry/billing/usage_book.h"
@@ -22,8 +23,12 @@ class Bookkeeper {
   // Takes statements, whether or not they were asked for.
   void receive(Instant now, NodeId server, const wire::Answer& answer);
 
+  // Asks the next few servers that are not booked up to `until` to close their statements. Returns how many
+  // such servers there are, but for the `silent`.
+  std::size_t hurry(Instant now, Second until, const std::set<NodeId>& silent);
+
  private:
-  void ask(Instant now, NodeId server);
+  void ask(Instant now, NodeId server, Second until = 0);
   [[nodiscard]] bool awaits_addition(NodeId server, const wire::Answer::Statements& list) const;
   [[nodiscard]] Second booked_until(NodeId server) const;
 
@@ -37,6 +42,7 @@ class Bookkeeper {
   };
   std::map<NodeId, Hurry> hurries_;  // The last question to each server that was out of turn.
   std::size_t turn_ = 0;
+  std::size_t hurried_ = 0;
   Instant next_question_ = kLongAgo;
 };
 

@@ -189,6 +189,34 @@ void Coverage::succeed(const Coverage& replaced) {
   }
 }
 
+bool Coverage::join(const Coverage& other) {
+  const auto may_have = [](const Part& part) { return part.recorded | before(part.vague_until); };
+  const auto overlaps = [&](const auto& entry) {
+    const Part ours = part(entry.first);
+    return (may_have(ours) & may_have(entry.second)).any() ||
+           (ours.remainders & entry.second.remainders).any();
+  };
+  if (std::ranges::any_of(other.parts_, overlaps)) return false;
+  for (const auto& [server, theirs] : other.parts_) {
+    Part& part = parts_[server];
+    part.recorded |= theirs.recorded;
+    part.remainders |= theirs.remainders;
+    part.vague_until = std::max(part.vague_until, theirs.vague_until);
+  }
+  succeed(other);
+  return true;
+}
+
+void Coverage::vouch(const Seconds& known, const std::map<std::uint16_t, Seconds>& missing) {
+  witnessed_ = known;
+  for (auto& [server, part] : parts_) part.listed &= part.covered() & known;
+  for (const auto& [server, seconds] : missing) {
+    if (seconds.none()) continue;
+    parts_[server].idle &= ~seconds;
+    parts_[server].listed |= seconds & known;
+  }
+}
+
 void Coverage::learn(const Coverage& other) {
   witnessed_ |= other.witnessed_;
   for (const auto& [server, theirs] : other.parts_) {

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <map>
 
 #include "absl/container/btree_map.h"
 #include "telemetry/lines.h"
@@ -66,6 +67,13 @@ class Coverage {
 
   // Also keeps how far each server had come in a coverage that this one exceeds and replaces.
   void succeed(const Coverage& replaced);
+
+  // Becomes the coverage of both sums added up. False, and unchanged, if they may have a second in common.
+  [[nodiscard]] bool join(const Coverage& other);
+
+  // Makes it tell the interval's gaps to a book that has other accounts: of the `known` seconds, each server
+  // owes exactly its `missing` ones. Any server may have run in the rest.
+  void vouch(const Seconds& known, const std::map<std::uint16_t, Seconds>& missing);
 
   // Differs between two books if one of them can take something from the other. The remainder of a division
   // by kDigestUnit counts the recorded seconds.

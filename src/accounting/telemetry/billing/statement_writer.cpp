@@ -146,6 +146,16 @@ void StatementWriter::close_if_due() {
   if (partial_ || worthwhile || has_sightings() || open_.until % kInterval == 0) close(false);
 }
 
+bool StatementWriter::close_early(Second until) {
+  constexpr int kMostInInterval = 8;
+  if (until <= open_.from || until > open_.until || stopped_) return false;
+  if (early_closes_.first != interval_of(open_.from)) early_closes_ = {interval_of(open_.from), 0};
+  if (early_closes_.second == kMostInInterval) return false;
+  ++early_closes_.second;
+  close(false);
+  return true;
+}
+
 void StatementWriter::close(bool stopped) {
   if (open_.length() == 0) return;
   unsaved_.push_back(open_statement());

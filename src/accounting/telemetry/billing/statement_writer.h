@@ -70,6 +70,10 @@ class StatementWriter {
   void close_if_due();
   void close(bool stopped);
 
+  // For a backup, which has only closed statements. Returns whether it closed one that reaches `until`. It
+  // does so only a few times in an interval, as each takes room for two days.
+  bool close_early(Second until);
+
   // Moves closed statements to the log. Until that works they are served from memory. Call it before any
   // traffic is forwarded too: it leaves the mark by which the next process knows of a crash.
   void save();
@@ -95,6 +99,7 @@ class StatementWriter {
   std::optional<wire::Statement::Remainder> remainder_;
   std::vector<std::uint16_t> leased_;  // Seconds of the open statement, counted from its interval's start.
   Peers roster_;
+  std::pair<Second, int> early_closes_;  // An interval, and how many it has had.
   bool roster_is_saved_ = true;
   bool crashed_;  // The last process did.
   bool first_ = true;

@@ -386,6 +386,17 @@ std::optional<Second> UsageBook::oldest_interval() {
   return start == 0 ? std::nullopt : std::optional(start);
 }
 
+Second UsageBook::interval_before(Second second) {
+  return database_.integer("SELECT max(start) FROM intervals WHERE start < ?", second);
+}
+
+KeyRange UsageBook::pages_from(Second start, Key first, int pages) {
+  const Key next =
+      database_.integer("SELECT page FROM sums WHERE start = ? AND page >= ? ORDER BY page LIMIT 1 OFFSET ?",
+                        start, first / kKeysPerPage, pages);
+  return next == 0 ? KeyRange{.first = first} : KeyRange{first, next * kKeysPerPage - 1};
+}
+
 Second UsageBook::expiry_clock(Second now) {
   const Second oldest = oldest_interval().value_or(now);
   if (oldest >= now - kBookRetention) return now;

@@ -90,6 +90,9 @@ class UsageBook {
   // The server had records from this second on, so each second since then that it does not state is a gap.
   void expect_statements_from(std::uint16_t server, Second from);
 
+  // A lost region had a server of this name since `from`. It still owes nothing new from `until` on.
+  void extend_account(std::uint16_t server, Second from, Second until);
+
   // For each server, the time whose usage it keeps aside until the operator decides. Bills show it as a gap.
   void set_undecided(std::map<std::uint16_t, Span> spans) { undecided_ = std::move(spans); }
   [[nodiscard]] const std::map<std::uint16_t, Span>& undecided() const { return undecided_; }
@@ -125,6 +128,9 @@ class UsageBook {
   [[nodiscard]] wire::Answer::Inventory inventory(Second from);
   [[nodiscard]] std::int64_t digest(Second start);
   [[nodiscard]] std::optional<Second> oldest_interval();
+  [[nodiscard]] Second interval_before(Second second);  // 0 if there is none.
+  // The keys from `first` to the end of so many stored pages, or else all the rest.
+  [[nodiscard]] KeyRange pages_from(Second start, Key first, int pages);
 
   // The bytes of one key's page in all intervals of a span. The first call adds those up, and the book then
   // keeps the sums up to date. It takes the rows that it reads from `effort`, and begins no sums once that is

@@ -66,6 +66,17 @@ void UsageBook::expect_statements_from(std::uint16_t server, Second from) {
   update(server, account);
 }
 
+void UsageBook::extend_account(std::uint16_t server, Second from, Second until) {
+  const Second began = accounts_.at(server).began;
+  if (began <= from) return;
+  if (!undecided_.contains(server)) {  // Records that it keeps aside may be of that time.
+    auto transaction = database_.begin();
+    excuse(server, {until, std::min(began, until + kBookRetention)});
+    transaction.commit();
+  }
+  expect_statements_from(server, from);
+}
+
 // A book that knows of an earlier run has put the first second of the new disk in doubt.
 void UsageBook::settle_late_start(std::uint16_t server, Span wait) {
   bool has_run = coverage(interval_of(wait.until)).part(server).doubted[wait.until % kInterval];

@@ -252,6 +252,19 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
   return report;
 }
 
+Coverage vouched_coverage(UsageBook& book, const UsageQuery& query, Second start) {
+  const Span elapsed{start, std::clamp(query.horizon, start, start + kInterval)};
+  LostHistory lost = book.lost_history();
+  lost.add(query.earlier_region);
+  Coverage coverage = book.coverage(start);
+  MissingSeconds missing = missing_from(elapsed, coverage, book.accounts(), lost, query);
+  const Coverage::Seconds unknown =
+      missing[kUnknownServer] | (seconds_of(query.unfollowed, start) & ~coverage.witnessed());
+  missing.erase(kUnknownServer);
+  coverage.vouch(seconds_of(elapsed, start) & ~unknown, missing);
+  return coverage;
+}
+
 Previews preview_bytes(UsageBook& book, const Answers& previews) {
   ServerAccounts accounts = book.accounts();
   return add_previews(book, previews, accounts, nullptr);

@@ -70,6 +70,10 @@ struct UsageQuery {
 // Throws StorageError.
 [[nodiscard]] UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers& previews);
 
+// An interval's coverage for a backup, with the gaps that a report of the book alone would show. It ignores
+// the query's groups and span. Throws StorageError.
+[[nodiscard]] Coverage vouched_coverage(UsageBook& book, const UsageQuery& query, Second start);
+
 // An interval with statements that the book has yet to get.
 struct PreviewedInterval {
   Coverage coverage;

@@ -34,8 +34,9 @@ void Reconciler::set_region(std::vector<NodeId> peers, wire::Roster roster) {
 }
 
 Instant Reconciler::next_step() const {
-  const bool hurries = !in_round_ && (wants_names_ || book_.stand_ins_made() != stand_ins_seen_ ||
-                                      !book_.late_starts().waits().empty());
+  const bool hurries =
+      !in_round_ && (wants_names_ || wants_all_ || book_.stand_ins_made() != stand_ins_seen_ ||
+                     !book_.late_starts().waits().empty());
   return hurries ? std::min(next_step_, round_began_ + kMissingPeerInterval) : next_step_;
 }
 
@@ -81,7 +82,7 @@ void Reconciler::begin_round(Instant now, Second second) {
   digests_.clear();
   for (const Second start : book_.spares().intervals()) digests_[start];
   if (!is_whole()) copied_.clear();
-  is_thorough_ = now >= next_thorough_round_;
+  is_thorough_ = std::exchange(wants_all_, false) || now >= next_thorough_round_;
   // Two books can hold as many names, and not the same.
   const bool names = wants_names_ || book_.stand_ins_made() != stand_ins_seen_;
   wants_names_ = false;

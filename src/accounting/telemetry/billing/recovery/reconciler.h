@@ -26,6 +26,9 @@ class Reconciler {
   // The next round comes soon, and copies the names.
   void want_names() { wants_names_ = true; }
 
+  // The next round comes soon, and looks at the whole book.
+  void want_all() { wants_all_ = true; }
+
   // Whether the book is fit to bill from, and for an empty one to go by.
   [[nodiscard]] bool is_whole() const {
     return book_.is_whole() && !book_.has_damage() && rounds_to_mend_ == 0;
@@ -82,6 +85,7 @@ class Reconciler {
   bool is_thorough_ = false;  // This round looks at the whole book.
   bool vouched_ = false;      // A whole book has been copied in this round.
   bool wants_names_ = false;
+  bool wants_all_ = false;
   std::uint64_t stand_ins_seen_ = 0;
   Instant round_began_ = kLongAgo;
   int rounds_to_mend_ = 0;
