@@ -1,7 +1,4 @@
 # Each is built on request: ninja -C build NAME_bench
-add_executable(config_bench config_bench.cpp)
-target_link_libraries(config_bench PRIVATE tidegate_config)
-
 add_executable(members_bench members_bench.cpp)
 target_link_libraries(members_bench PRIVATE tidegate_config)
 
@@ -34,9 +31,6 @@ if(Dpdk_FOUND)
   target_link_libraries(wire_peer PRIVATE tidegate_dpdk rte_hash rte_sched)
 endif()
 
-add_executable(socket_bench socket_bench.cpp)
-target_link_libraries(socket_bench PRIVATE tidegate_cluster tidegate_client)
-
 add_executable(frame_flood frame_flood.cpp)  # For scripts/bench-attached.
 
 add_executable(admin_bench admin_bench.cpp)
@@ -44,12 +38,6 @@ add_dependencies(admin_bench tidegate)
 target_compile_definitions(admin_bench PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")
 target_include_directories(admin_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(admin_bench PRIVATE tidegate_client tidegate_cluster)
-
-add_executable(restart_bench restart_bench.cpp)
-add_dependencies(restart_bench tidegate)
-target_compile_definitions(restart_bench PRIVATE TIDEGATE_PROGRAM="$<TARGET_FILE:tidegate>")
-target_include_directories(restart_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(restart_bench PRIVATE tidegate_client tidegate_cluster)
 
 add_executable(scopes_bench scopes_bench.cpp)
 target_link_libraries(scopes_bench PRIVATE tidegate_node)
@@ -59,9 +47,6 @@ target_link_libraries(rates_bench PRIVATE tidegate_telemetry)
 
 add_executable(talker_bench talker_bench.cpp)
 target_link_libraries(talker_bench PRIVATE tidegate_node)
-
-add_executable(rehearsal_bench rehearsal_bench.cpp)
-target_link_libraries(rehearsal_bench PRIVATE tidegate_rehearsal)
 
 find_package(CLI11 REQUIRED)
 add_executable(owner_bench owner/main.cpp owner/limit.cpp owner/owner_rig.cpp owner/recording.cpp)
