@@ -41,7 +41,7 @@ To leave that mark off an empty sample only moved the two unknown seconds one ea
 | A server stops, and stays away or is back after 15 s | 2 s unknown | none | none |
 | An idle one is back after 0.1 s, at ten points of a second | not run | 2 s unknown, in 8 of 10 | none |
 
-Real processes were not measured again. The tests are `Observers.MissNothingOfAServer*`, `.KnownIssueNorOfAnIdleOne*`, `.TellOfTheLastSeconds*` and `.MissOnlyTheLastSeconds*`.
+Real processes were not measured again. The tests are `Observers.MissNothingOfAServer*`, `.KnownIssueMissNothingOfAnIdleServer*`, `.TellOfTheLastSeconds*` and `.MissOnlyTheLastSeconds*`.
 
 | weighed, and not built | why not |
 | --- | --- |

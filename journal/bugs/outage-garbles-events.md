@@ -10,7 +10,7 @@
 | After all allocators were cut off, healthy servers went down and up within a second | A replica judged the servers as soon as it heard the first again | Hearing nobody counts as a pause, after which it waits and looks back |
 | A cap whose `cap_full` had left the log got a false end at the next election | The beginning was taken to be the start of the look back | It is taken to be just before the oldest event |
 
-**Tests.** `SurvivorAndNewLeader.*`, where half of 300 seeds failed before, `NewLeader.NorAfterAll*` and `.NorOneWhoseBeginning*`.
+**Tests.** `SurvivorAndNewLeader.*`, where half of 300 seeds failed before, `NewLeader.EndsNothingAfterAll*` and `.EndsNoEpisodeWhoseBeginning*`.
 
 **Cost.** While it looks back, a leader reads the events since its election again.
 
