@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <limits>
-#include <mutex>
 #include <optional>
 
 #include "absl/strings/numbers.h"
@@ -12,6 +10,8 @@
 #include "config/state/machine.h"
 #include "monitor/answers.h"
 #include "monitor/book_backups.h"
+#include "monitor/book_health.h"
+#include "monitor/explainer.h"
 #include "monitor/foreign_usage_api.h"
 #include "monitor/keeper.h"
 #include "monitor/metrics.h"
@@ -35,7 +35,6 @@ using telemetry::Second;
 
 constexpr std::chrono::seconds kRatesTimeout{40};  // Adding up millions of lines takes seconds.
 constexpr Duration kStuckAfter = 10s;
-constexpr Duration kBriefCopying = 5s;  // A new region's books take a moment, which is nothing to report.
 
 absl::StatusOr<std::optional<telemetry::Serial>> serial_parameter(const http::Fields& query,
                                                                   const char* name) {
@@ -52,22 +51,6 @@ telemetry::Hub::Done<Result> reply_with(http::Reply reply, std::function<std::st
     if (!result.ok()) return reply(http::error_response(result.status()));
     reply({.render = [render, result = *std::move(result)] { return render(result); }});
   };
-}
-
-std::vector<std::string> clock_gaps_in_words(Instant now, const telemetry::RegionClock& clock) {
-  std::vector<std::string> lines;
-  if (!clock.is_set()) return lines;
-  const Second present = clock.second_at(now);
-  for (const telemetry::Span gap : clock.stop_log().doubted()) {
-    const char* cause = gap.until > present && clock.stop_log().awaits_daemons()
-                            ? "no time daemon has yet confirmed"
-                            : "clocks disagree on";
-    if (gap.until < present - telemetry::kBookRetention) continue;
-    lines.push_back(fmt::format("Bills have a gap from {} {}, as {} how long all nodes were stopped.",
-                                format_time(gap.from),
-                                gap.until > present ? "on" : "to " + format_time(gap.until), cause));
-  }
-  return lines;
 }
 
 class AllocatorMonitor final : public Monitor {
@@ -103,29 +86,15 @@ class AllocatorMonitor final : public Monitor {
   }
 
   [[nodiscard]] std::vector<std::string> problems() const override {
-    const std::scoped_lock lock(holdings_mutex_);
-    std::vector<std::string> problems = foreign_usage_problems_;
-    if (!reported_copying_.empty())
-      problems.push_back(fmt::format("copying usage: {}", fmt::join(reported_copying_, " ")));
     const bool is_stuck = local_now() > turned_at_.load() + kStuckAfter;
-    const std::vector<std::string> failing =
-        is_stuck ? std::vector{to_string(thread_.host().self)} : reported_failing_;
-    if (!failing.empty())
-      problems.push_back(fmt::format("cannot keep usage, see the log: {}", fmt::join(failing, " ")));
-    return problems;
+    return books_.problems(is_stuck ? std::optional(thread_.host().self) : std::nullopt);
   }
 
-  [[nodiscard]] std::vector<std::string> notes() const override {
-    const std::scoped_lock lock(holdings_mutex_);
-    return clock_notes_;
-  }
+  [[nodiscard]] std::vector<std::string> notes() const override { return books_.notes(); }
 
   [[nodiscard]] absl::Status check_removal(NodeId leaver, const std::vector<NodeId>& remaining,
                                            bool for_good) const override {
-    const std::scoped_lock lock(holdings_mutex_);
-    const absl::Status safe = telemetry::check_removal(holdings_, leaver, remaining, for_good);
-    // Clients repeat a call that is unavailable, which helps only with a brief wait.
-    return safe.ok() || !has_long_copying_ ? safe : absl::AbortedError(safe.message());
+    return books_.check_removal(leaver, remaining, for_good);
   }
 
   void count_quotas(const std::function<void(std::string)>& done) override {
@@ -171,16 +140,7 @@ class AllocatorMonitor final : public Monitor {
                 http::Route{}.max_body, timeout});
   }
 
-  absl::StatusOr<Second> horizon(Instant now) {
-    if (keeper_.core() == nullptr)
-      return absl::UnavailableError("this replica cannot open its telemetry file");
-    return keeper_.core()->horizon(now);
-  }
-
-  absl::Status check_room_to_explain(Instant now) {
-    TIDEGATE_TRY(horizon(now).status());
-    return keeper_.core()->check_room_to_explain();
-  }
+  absl::StatusOr<Second> horizon(Instant now) { return horizon_of(keeper_.core(), now); }
 
   // The fleet's health is served even when nothing can be said of its traffic.
   void with_busiest(Instant now, std::function<void(const telemetry::Busiest&)> use) {
@@ -241,76 +201,8 @@ class AllocatorMonitor final : public Monitor {
     const Subject subject(request.path_parameters.at("subject"), by_name, request.only_serial != 0);
     const std::optional<Second> moment = explain_moment(request.query, until);
     // The look brings a change of a moment ago into the log of earlier settings.
-    look([=, this](Instant) { explain_subject(subject, moment, span, reply); });
+    look([=, this](Instant) { explainer_.explain(subject, moment, span, reply); });
     return absl::OkStatus();
-  }
-
-  void explain_subject(const Subject& subject, std::optional<Second> moment, telemetry::Span span,
-                       const http::Reply& reply) {
-    thread_.visit_node(
-        [=](Instant, AllocatorNode& node) {
-          return subject.question(node.config(), moment.value_or(std::numeric_limits<Second>::max()), span);
-        },
-        [=, this](Instant later, const wire::Question::Holder& question) {
-          if (const absl::Status status = check_room_to_explain(later); !status.ok())
-            return reply(http::error_response(status));
-          keeper_.core()->holder(later, question,
-                                 [=, this](const absl::StatusOr<wire::Answer::Holder>& holder) {
-                                   if (!holder.ok()) return reply(http::error_response(holder.status()));
-                                   explain_holder(subject, subject.within_view(*holder), moment, span, reply);
-                                 });
-        });
-  }
-
-  void explain_holder(const Subject& subject, const wire::Answer::Holder& holder,
-                      std::optional<Second> moment, telemetry::Span span, const http::Reply& reply) {
-    thread_.visit_node(
-        [=](Instant now, AllocatorNode& node) -> absl::StatusOr<std::vector<ExplainedStay>> {
-          absl::StatusOr<ExplainedGroup> found = subject.find(node.config(), holder, span);
-          if (absl::IsNotFound(found.status()) && !node.serving(now))
-            return absl::UnavailableError("this replica knows of no such group, but has yet to catch up");
-          TIDEGATE_ASSIGN(ExplainedGroup group, std::move(found));
-          std::vector<ExplainedStay> stays =
-              subject.find_elsewhere(node.config(), holder, span, group.limits.serial);
-          stays.insert(stays.begin(), {std::move(group), {.span = span}});
-          return stays;
-        },
-        [this, moment, span, reply, watched = holder.watched(), is_private = subject.is_private()](
-            Instant later, absl::StatusOr<std::vector<ExplainedStay>> stays) {
-          const absl::Status status = stays.ok() ? check_room_to_explain(later) : stays.status();
-          if (!status.ok()) return reply(http::error_response(status));
-          ExplainedGroup& group = stays->front().group;
-          // A period that would reach into the future ends now, and only its own middle names it for good.
-          if (moment) group.at = std::min(*moment, span.until - (span.length() + 1) / 2);
-          if (moment && !watched) group.unsure = thread_.host().self;
-          explain_stays(later, *std::move(stays), is_private, reply);
-        });
-  }
-
-  // Asks about all stays at once, and replies when the last is in. The first is the answer's own group.
-  void explain_stays(Instant now, std::vector<ExplainedStay> stays, bool is_private,
-                     const http::Reply& reply) {
-    struct Progress {
-      std::size_t awaited = 0;
-      std::vector<ExplainedStay> stays;
-      absl::Status status;
-    };
-    const auto progress = std::make_shared<Progress>(Progress{stays.size(), std::move(stays)});
-    const auto render = [progress] {
-      const std::span<const ExplainedStay> all = progress->stays;
-      return explanation_json(all.front().group, all.front().explanation, all.subspan(1));
-    };
-    for (ExplainedStay& stay : progress->stays) {
-      const auto take = [progress, &stay, is_private, reply,
-                         render](absl::StatusOr<telemetry::Explanation> explanation) {
-        progress->status.Update(explanation.status());
-        if (explanation.ok()) stay.explanation = *std::move(explanation);
-        if (is_private) forget_others(stay.explanation);
-        if (--progress->awaited > 0) return;
-        progress->status.ok() ? reply({.render = render}) : reply(http::error_response(progress->status));
-      };
-      keeper_.core()->explain(now, stay.group.limits.serial, stay.explanation.span, take);
-    }
   }
 
   absl::Status usage(Instant now, const http::Request& request, const http::Reply& reply) {
@@ -390,9 +282,7 @@ class AllocatorMonitor final : public Monitor {
   }
 
   void publish_foreign_usage() {
-    if (keeper_.core() == nullptr) return;
-    const std::scoped_lock lock(holdings_mutex_);
-    foreign_usage_problems_ = foreign_usage_problems(keeper_.core()->foreign_usage_holders());
+    if (keeper_.core() != nullptr) books_.observe_foreign_usage(*keeper_.core());
   }
 
   Instant turn(Instant now) {
@@ -424,7 +314,8 @@ class AllocatorMonitor final : public Monitor {
     if (seen.region != seen_.region || seen.region_id != seen_.region_id)
       keeper_.set_region(seen.region, seen.region_id);
     feed_.absorb(seen, keeper_.core(), std::chrono::system_clock::now().time_since_epoch() / 1ms);
-    publish_holdings(seen.at, seen.fleet);
+    books_.observe(seen.at, seen.fleet, keeper_.core(),
+                   {.can_write = keeper_.can_write(seen.at), .stores_names = feed_.groups().unnamed() != 0});
     publish_foreign_usage();
     seen_ = std::move(seen);
   }
@@ -434,47 +325,6 @@ class AllocatorMonitor final : public Monitor {
       node.submit(now, command,
                   [this, done](Instant, const auto&) { thread_.post([done](Instant) { done(); }); });
     });
-  }
-
-  void publish_holdings(Instant now, const FleetStatus& fleet) {
-    const std::scoped_lock lock(holdings_mutex_);
-    holdings_ = keeper_.core() != nullptr ? keeper_.core()->holdings() : telemetry::Holdings{};
-    for (const FleetReplica& replica : fleet.replicas) {
-      if (holdings_.contains(replica.id)) holdings_[replica.id].runs = is_heard(replica.last_heard);
-    }
-    note_failing_books(now, fleet.self);
-    if (keeper_.core() != nullptr) clock_notes_ = clock_gaps_in_words(now, keeper_.core()->clock());
-    std::map<NodeId, Instant> copying;
-    for (const auto& [replica, holding] : holdings_) {
-      if (holding.whole || holding.silent) continue;
-      copying[replica] = copying_since_.contains(replica) ? copying_since_[replica] : now;
-    }
-    copying_since_ = std::move(copying);
-    reported_copying_.clear();
-    has_long_copying_ = false;
-    // An operator who replaces one disk after another goes by the status.
-    const bool has_history = keeper_.core() != nullptr && keeper_.core()->has_history(now);
-    for (const auto& [replica, since] : copying_since_) {
-      const bool is_long = now - since > kBriefCopying;
-      has_long_copying_ = has_long_copying_ || is_long;
-      if (is_long || has_history) reported_copying_.push_back(to_string(replica));
-    }
-  }
-
-  // A peer's book that cannot be opened, or is on a stuck disk, does not answer. Nor may any in time, while
-  // all store the names of a large import.
-  void note_failing_books(Instant now, NodeId self) {
-    std::map<NodeId, Instant> failing;
-    if (!keeper_.can_write(now)) failing[self] = now;
-    for (const auto& [replica, holding] : holdings_) {
-      if (holding.runs && holding.silent && feed_.groups().unnamed() == 0) failing[replica] = now;
-    }
-    reported_failing_.clear();
-    for (auto& [replica, since] : failing) {
-      if (failing_since_.contains(replica)) since = failing_since_[replica];
-      if (now - since > kBriefCopying) reported_failing_.push_back(to_string(replica));
-    }
-    failing_since_ = std::move(failing);
   }
 
   MonitorThread<AllocatorNode> thread_;
@@ -488,17 +338,8 @@ class AllocatorMonitor final : public Monitor {
   std::atomic<Instant> turned_at_ = local_now();
 
   std::uint64_t openings_ = 0;
-
-  std::map<NodeId, Instant> copying_since_;
-  std::map<NodeId, Instant> failing_since_;
-
-  mutable std::mutex holdings_mutex_;  // For the rest.
-  telemetry::Holdings holdings_;
-  std::vector<std::string> reported_copying_;
-  std::vector<std::string> reported_failing_;
-  bool has_long_copying_ = false;
-  std::vector<std::string> foreign_usage_problems_;
-  std::vector<std::string> clock_notes_;
+  BookHealth books_;
+  Explainer explainer_{thread_, keeper_};
 };
 
 }  // namespace
