@@ -92,14 +92,10 @@ class Chain {
     return absl::OkStatus();
   }
 
-  [[nodiscard]] absl::StatusOr<std::size_t> count(std::string_view only_kind) {
+  [[nodiscard]] absl::StatusOr<std::size_t> count() {
     TIDEGATE_TRY(read_ids());
     std::size_t count = has_tcx_ ? entries_.size() : 0;
-    const auto take = [&](const tcmsg& filter, std::string_view attributes) {
-      const bool is_wanted =
-          only_kind.empty() || netlink::text_of(netlink::find_attribute(attributes, TCA_KIND)) == only_kind;
-      count += filter.tcm_handle != 0 && is_wanted ? 1 : 0;
-    };
+    const auto take = [&](const tcmsg& filter, std::string_view) { count += filter.tcm_handle != 0 ? 1 : 0; };
     TIDEGATE_TRY(netlink::list(RTM_GETTFILTER, filters_of(kAnyPriority), take));
     return count;
   }
@@ -255,9 +251,7 @@ std::uint32_t Hook::first_id() const {
   return chain.read_ids().ok() && !chain.entries().empty() ? chain.entries().front().id : 0;
 }
 
-absl::StatusOr<std::size_t> Hook::count_all() const { return Chain(*this).count(""); }
-
-absl::StatusOr<std::size_t> Hook::count_programs() const { return Chain(*this).count("bpf"); }
+absl::StatusOr<std::size_t> Hook::count_all() const { return Chain(*this).count(); }
 
 OwnProgram Hook::own_program() const {
   Chain chain(*this);

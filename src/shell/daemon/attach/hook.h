@@ -33,7 +33,6 @@ struct Hook {
 
   // How many programs and tc filters there are, whoever's they are.
   [[nodiscard]] absl::StatusOr<std::size_t> count_all() const;
-  [[nodiscard]] absl::StatusOr<std::size_t> count_programs() const;  // Only those of BPF.
 
   // It has no name if tidegate has no program here.
   [[nodiscard]] OwnProgram own_program() const;

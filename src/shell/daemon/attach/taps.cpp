@@ -29,7 +29,7 @@ constexpr std::size_t kTagIndexOffset = kTagOffset + 2;
 constexpr std::size_t kTagBytes = 4;
 
 constexpr int kQueueLength = INT16_MAX;  // The most that recent kernels allow.
-constexpr std::size_t kHandoversKept = 1024;
+constexpr std::size_t kRecordsKept = 1024;
 constexpr std::uint32_t kLargestInstalment = 9000;  // Of a debt: a jumbo packet.
 
 // A core may be interrupted between describing a packet and queueing it.
@@ -86,7 +86,7 @@ Taps::Taps(const Program& program, const CapPages& pages, std::string prefix, st
       returning_(&program.returning),
       prefix_(std::move(prefix)),
       thread_(thread),
-      detour_(&shared_->detours.at(thread)),
+      channel_(&shared_->channels.at(thread)),
       any_socket_(required(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot watch the TAP devices")) {}
 
 absl::StatusOr<Taps> Taps::open(const Program& program, const CapPages& pages, std::string prefix,
@@ -119,7 +119,7 @@ absl::Status Taps::make(Tap tap) {
     return errno_status("cannot make the device " + name_of(prefix_, thread_, tap));
   TIDEGATE_ASSIGN(const int device, bring_up(any_socket_, request));
   TIDEGATE_TRY((Hook{device, Hook::Side::kIncoming}.attach(*returning_, Fd())));
-  detour_->tap_devices[tap] = device;
+  channel_->tap_devices[tap] = device;
   taps_[tap] = std::move(fd);
   return absl::OkStatus();
 }
@@ -150,15 +150,15 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::size_t size) {
   const octets::Bytes bytes = buffer_.all().first(size);
   if (bytes.size() < kTagOffset + kTagBytes || octets::read16(bytes, kTagOffset) != ETH_P_8021Q)
     return std::nullopt;
-  Handover& handover = wrapped_at(detour_->handovers, octets::read16(bytes, kTagIndexOffset));
-  const std::uint32_t state = handover.state.load();
-  if (state != Handover::kSent && state != Handover::kRead) return std::nullopt;
-  const Handover::Packet& packet = handover.packet;
-  if (state == Handover::kSent) note_read(handover);
-  if (handover.awaited > 0) {
-    --handover.awaited;
+  TapRecord& record = wrapped_at(channel_->records, octets::read16(bytes, kTagIndexOffset));
+  const std::uint32_t state = record.state.load();
+  if (state != TapRecord::kSent && state != TapRecord::kRead) return std::nullopt;
+  const TapRecord::Packet& packet = record.packet;
+  if (state == TapRecord::kSent) note_read(record);
+  if (record.awaited > 0) {
+    --record.awaited;
   } else {
-    count_away(handover, 1);  // It has more segments than the kernel had counted.
+    count_away(record, 1);  // It has more segments than the kernel had counted.
   }
 
   PacketHeader header{kNoAddress, kNoAddress, packet.length, packet.markable};
@@ -171,29 +171,29 @@ std::optional<TakenPacket> Taps::describe(Tap tap, std::size_t size) {
   header.tcp_flow = tcp_flow_of(ip);
   if (header.tcp_flow == kNotTcp && packet.wraps_tcp) header.tcp_flow = kSomeTcpFlow;
   if (packet.is_offloaded && octets::read8(bytes, kSegmentationOffset) == 0) header.length = ip.size();
-  const std::uint64_t flood = packet.flood == 0 ? 0 : std::uint64_t{packet.flood} << 32U | handover.read++;
+  const std::uint64_t flood = packet.flood == 0 ? 0 : std::uint64_t{packet.flood} << 32U | record.read++;
   const Address peer = origin.hides_peer ? kNoAddress : is_egress ? origin.destination : origin.source;
   return TakenPacket{buffer_.take(size), header, origin, packet.cap, packet.flow, tap, peer, flood};
 }
 
-void Taps::note_read(Handover& handover) {
-  handover.state = Handover::kRead;
-  handover.read = 0;
-  handover.awaited = handover.packet.places;
-  pages_->state(handover.packet.cap).unread -= handover.packet.places;
-  lately_read_.push_back(&handover);
-  if (lately_read_.size() <= kHandoversKept) return;
+void Taps::note_read(TapRecord& record) {
+  record.state = TapRecord::kRead;
+  record.read = 0;
+  record.awaited = record.packet.places;
+  pages_->state(record.packet.cap).unread -= record.packet.places;
+  lately_read_.push_back(&record);
+  if (lately_read_.size() <= kRecordsKept) return;
   stop_awaiting(*lately_read_.front());
-  lately_read_.front()->state = Handover::kFree;
+  lately_read_.front()->state = TapRecord::kFree;
   lately_read_.pop_front();
 }
 
-void Taps::count_away(const Handover& handover, int segments) {
-  shared_->add_away(pages_->state(handover.packet.cap), handover.packet.flow, segments);
+void Taps::count_away(const TapRecord& record, int segments) {
+  shared_->add_away(pages_->state(record.packet.cap), record.packet.flow, segments);
 }
 
-void Taps::stop_awaiting(Handover& handover) {
-  if (handover.awaited > 0) count_away(handover, -static_cast<int>(std::exchange(handover.awaited, 0)));
+void Taps::stop_awaiting(TapRecord& record) {
+  if (record.awaited > 0) count_away(record, -static_cast<int>(std::exchange(record.awaited, 0)));
 }
 
 Release& Taps::write(TakenPacket& packet, CapId payer, bool marks_congestion, Instant deadline) {
@@ -240,11 +240,11 @@ void Taps::settle_debt(const TakenPacket& packet, bool has_paid) {
 
 std::size_t Taps::forget_lost() {
   std::size_t lost = 0;
-  for (Handover& handover : detour_->handovers) {
-    const bool is_unread = handover.state.load() == Handover::kSent;
-    if ((!is_unread && handover.awaited == 0) || ++handover.packet.age < kLooksUntilLost) continue;
-    if (is_unread) note_read(handover);
-    stop_awaiting(handover);
+  for (TapRecord& record : channel_->records) {
+    const bool is_unread = record.state.load() == TapRecord::kSent;
+    if ((!is_unread && record.awaited == 0) || ++record.packet.age < kLooksUntilLost) continue;
+    if (is_unread) note_read(record);
+    stop_awaiting(record);
     lost += is_unread ? 1 : 0;
   }
   return lost;

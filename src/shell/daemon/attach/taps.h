@@ -92,20 +92,20 @@ class Taps {
   [[nodiscard]] std::optional<TakenPacket> describe(Tap tap, std::size_t size);
   Release& write_at(std::uint32_t place, TakenPacket& packet, CapId payer, bool marks_congestion,
                     Instant deadline);
-  void note_read(Handover& handover);
-  void count_away(const Handover& handover, int segments);
-  void stop_awaiting(Handover& handover);
+  void note_read(TapRecord& record);
+  void count_away(const TapRecord& record, int segments);
+  void stop_awaiting(TapRecord& record);
 
   SharedMemory* shared_;
   const CapPages* pages_;
   const Fd* returning_;  // The program that sends packets back.
   std::string prefix_;
   std::uint32_t thread_;
-  Detour* detour_;
+  TapChannel* channel_;
   Fd any_socket_;  // For asking about devices.
   std::array<Fd, kTaps> taps_;
   PacketBytes buffer_{std::size_t{68} << 10U};  // For the longest IP packet, and its link headers.
-  std::deque<Handover*> lately_read_;           // Not free yet, as more segments of their packets may follow.
+  std::deque<TapRecord*> lately_read_;          // Not free yet, as more segments of their packets may follow.
   std::uint32_t next_release_ = 0;
 };
 

@@ -7,10 +7,6 @@
 // Gives a frame a delivery time. The kernel allows that only if the frame's type is IPv4 or IPv6.
 namespace tidegate::attach {
 
-[[nodiscard]] inline bool is_plain_ip(const Packet& packet) {
-  return packet.protocol == htobe16(ETH_P_IP) || packet.protocol == htobe16(ETH_P_IPV6);
-}
-
 // Linux hides that of an incoming packet from a program that never asks for its type.
 [[nodiscard]] inline std::uint64_t delivery_time(const Packet& packet) {
   asm volatile("" : : "r"(packet.tstamp_type));

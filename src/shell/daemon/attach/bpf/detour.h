@@ -8,8 +8,8 @@
 // The way of a packet to the daemon and back.
 namespace tidegate::attach {
 
-// One cap's flood may take only this part of the handovers, and as many places in a TAP's queue.
-inline constexpr std::uint32_t kMostUnread = kHandovers / 4;
+// One cap's flood may take only this part of the records, and as many places in a TAP's queue.
+inline constexpr std::uint32_t kMostUnread = kTapRecords / 4;
 
 // The bytes a second of a cap, or of a ceiling's group if those are fewer. BPF has no floating point, but
 // positive numbers are in the order of their bits.
@@ -108,19 +108,19 @@ extern "C" [[gnu::noinline]] unsigned connection_of(__sk_buff* packet, FrameWord
   const Tap tap = state->tap.get();
   const std::uint64_t connection = tap == kWholeTap ? connection_of(&packet, words_of(frame)) : 0;
   const std::uint64_t choice = scramble(hash_of(frame.member(toll.direction)) + connection);
-  Detour& detour = wrapped_at(shared().detours, (choice >> 48U) * shared().tap_threads >> 16U);
-  const std::uint32_t index = detour.next_handover.fetch_add(1) % kHandovers;
+  TapChannel& channel = wrapped_at(shared().channels, (choice >> 48U) * shared().tap_threads >> 16U);
+  const std::uint32_t index = channel.next_record.fetch_add(1) % kTapRecords;
   const std::uint32_t hash = lasting_hash(packet);
   if (frame.ip_offset == 0 && !add_ethernet_header(packet)) return kDrop;
   const std::uint8_t link_bytes =
       std::max<std::uint32_t>(frame.ip_offset, ETH_HLEN) + (packet.vlan_present != 0 ? 4 : 0);
   if (!push_tag(packet, index)) return kDrop;
 
-  Handover& handover = wrapped_at(detour.handovers, index);
-  if (std::uint32_t free = Handover::kFree; !handover.state.compare_exchange_strong(free, Handover::kFilling))
+  TapRecord& record = wrapped_at(channel.records, index);
+  if (std::uint32_t free = TapRecord::kFree; !record.state.compare_exchange_strong(free, TapRecord::kFilling))
     return kDrop;
-  handover.packet.age = 0;
-  Handover::Packet& held = handover.packet;
+  record.packet.age = 0;
+  TapRecord::Packet& held = record.packet;
   held.origin.source = frame.header.source;
   held.origin.destination = frame.header.destination;
   held.origin.device = packet.ifindex;
@@ -147,13 +147,13 @@ extern "C" [[gnu::noinline]] unsigned connection_of(__sk_buff* packet, FrameWord
   held.halvings = frame.header.halvings;
   held.wraps_tcp = frame.wraps_tcp;
   if (!keep_tunnel_key(packet, held.origin)) {
-    handover.state.store(Handover::kFree);
+    record.state.store(TapRecord::kFree);
     return kDrop;
   }
-  shared().add_away(*state, flow, handover.packet.places);
-  state->unread += handover.packet.places;
-  handover.state.store(Handover::kSent);
-  return call<BPF_FUNC_redirect>(wrapped_at(detour.tap_devices, tap), 0UL);
+  shared().add_away(*state, flow, record.packet.places);
+  state->unread += record.packet.places;
+  record.state.store(TapRecord::kSent);
+  return call<BPF_FUNC_redirect>(wrapped_at(channel.tap_devices, tap), 0UL);
 }
 
 // The daemon waits for a packet that finds no route, so after one such no more are tried for a while.

@@ -32,7 +32,7 @@ struct Frame {
   std::uint32_t ip_header_bytes = 0;
   std::uint32_t protocol = 0;  // That follows the IP header. kFragment for a fragment of IPv4 too.
   Payers paid;
-  std::uint32_t flood = 0;             // As in a Handover.
+  std::uint32_t flood = 0;             // As in a TapRecord.
   std::uint8_t link_bytes = ETH_HLEN;  // Of its device's own header.
   std::uint8_t hop_limit = 0;
   bool is_in_pppoe = false;
