@@ -36,7 +36,7 @@ Each new try costs its shards a second. `status` names one that keeps its shards
 
 That fix left it unready too, although another allocator could have passed its messages on. It picked its way by heartbeats alone. If each server missed one owner, the whole fleet withdrew.
 
-**Fix.** `session/detours`. A server whose knock or frame has had no answer for 400 ms tries the next allocator that reaches the owner. It knocks along the usual way meanwhile, and goes back once that brings an invitation.
+**Fix.** `session/owner_ways`. A server whose knock or frame has had no answer for 400 ms tries the next allocator that reaches the owner. It knocks along the usual way meanwhile, and goes back once that brings an invitation.
 A way that fails again is left alone for longer each time, as it may pass only short messages. It needs no new message, and so holds at level 1.
 
 **Tests.** `SliceThreadFaults.AServerWhoseSliceMessagesMissOneOwner*`, which was an expected failure, and `SliceThreadFaults.ServersThatEachMiss*`.

@@ -12,10 +12,8 @@ constexpr std::size_t kSocketPackets = 2048;
 
 void Core::offer(std::uint32_t record, const PacketHeader& header) {
   if (records_.size() == kSocketPackets ||
-      (!records_.empty() && unread_for(records_.front()) > world_.conditions.longest_unread)) {
-    ++world_.unread_packets;
-    return;
-  }
+      (!records_.empty() && unread_for(records_.front()) > world_.conditions.longest_unread))
+    return;  // A full socket drops it.
   headers_.push_back(header);
   records_.push_back(record);
 }

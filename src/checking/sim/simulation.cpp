@@ -237,7 +237,6 @@ void Simulation::collect_costs() {
     if (server->node() != nullptr)
       outcome_.leases_lost += server->node()->status(server->now()).counters.leases_lost;
   }
-  outcome_.unread_packets = world_.unread_packets;
   for (const Process* allocator : fleet_.allocators()) outcome_.allocators.push_back(allocator->costs);
 }
 

@@ -24,8 +24,7 @@ struct Outcome {
   std::vector<Costs> allocators;
   std::vector<SliceTraffic> slice_traffic;  // For each second.
 
-  std::uint64_t leases_lost = 0;     // By the servers that are up at the end.
-  std::uint64_t unread_packets = 0;  // That full sockets have dropped.
+  std::uint64_t leases_lost = 0;  // By the servers that are up at the end.
 
   std::uint64_t steps = 0;
   std::uint64_t faults = 0;  // Repairs are not counted.

@@ -169,7 +169,6 @@ class World {
   std::uint64_t marked_packets = 0;
 
   std::function<void(std::uint32_t record, bool is_marked)> deliver;  // If anybody answers packets.
-  std::uint64_t unread_packets = 0;                                   // That full sockets have dropped.
 
   SliceTraffic slice_traffic;
   std::uint64_t region_id = 0;  // As the allocators' monitors last saw it.

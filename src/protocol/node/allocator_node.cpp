@@ -173,20 +173,20 @@ class AllocatorNode::Parts {
   }
 
   void submit_through_gate(Instant now, wire::Command command, Submitted done, std::stop_token called_off) {
-    WriteGate::Ticket ticket = gate.ticket_for(now, command);
-    ticket.called_off = std::move(called_off);
+    WriteGate::Write write = gate.write_for(now, command);
+    write.called_off = std::move(called_off);
     done = gate.hold_answer(std::move(done));
-    if (ticket.size == WriteGate::Size::kHeavy)
-      return heavy_calls.submit(now, ticket, std::move(command), std::move(done));
-    auto turn = [this, ticket, command = std::move(command), done = std::move(done)](
+    if (write.size == WriteGate::Size::kHeavy)
+      return heavy_calls.submit(now, write, std::move(command), std::move(done));
+    auto turn = [this, write, command = std::move(command), done = std::move(done)](
                     Instant then, const absl::Status& status) {
       if (!status.ok()) return done(then, status);
-      submit(then, command, [this, ticket, done](Instant saved_at, auto result) {
-        gate.leave(saved_at, ticket);
+      submit(then, command, [this, write, done](Instant saved_at, auto result) {
+        gate.leave(saved_at, write);
         done(saved_at, std::move(result));
       });
     };
-    gate.enter(now, ticket, std::move(turn));
+    gate.enter(now, write, std::move(turn));
   }
 
   NodeId id;

@@ -22,7 +22,7 @@ bool is_large(const wire::Command& command) { return command.ByteSizeLong() > kC
 struct HeavyCalls::Call {
   wire::Command command;  // Or the joiner of its parts.
   Submitted done;
-  WriteGate::Ticket ticket;
+  WriteGate::Write write;
   Instant turn_began;
   bool changes_groups = command.has_groups();
   std::optional<ConfigVersion> announced_after;
@@ -43,8 +43,8 @@ struct HeavyCalls::Call {
   }
 };
 
-void HeavyCalls::submit(Instant now, const WriteGate::Ticket& ticket, wire::Command command, Submitted done) {
-  const auto call = std::make_shared<Call>(Call{std::move(command), std::move(done), ticket});
+void HeavyCalls::submit(Instant now, const WriteGate::Write& write, wire::Command command, Submitted done) {
+  const auto call = std::make_shared<Call>(Call{std::move(command), std::move(done), write});
   if (!is_large(call->command)) return enter(now, call);
   disk_.offload_urgently([call, self = self_] { return call->cut(self); },
                          [this, call](Instant then, const absl::Status& status) {
@@ -53,7 +53,7 @@ void HeavyCalls::submit(Instant now, const WriteGate::Ticket& ticket, wire::Comm
 }
 
 void HeavyCalls::enter(Instant now, const std::shared_ptr<Call>& call) {
-  gate_.enter(now, call->ticket, [this, call](Instant then, const absl::Status& status) {
+  gate_.enter(now, call->write, [this, call](Instant then, const absl::Status& status) {
     if (!status.ok()) return call->done(then, status);
     call_ = call;
     call->turn_began = then;
@@ -91,12 +91,12 @@ void HeavyCalls::send_command(Instant now) {
   save_(now, call_->command.SerializeAsString(), [this](Instant then, auto result) {
     if (!result.ok() || !result->overtaken()) return finish(then, std::move(result));
     if (result->announced()) {
-      call_->ticket.since += then - call_->turn_began;  // A turn that was of use does not count as waiting.
+      call_->write.since += then - call_->turn_began;  // A turn that was of use does not count as waiting.
       room_version_ = result->version();
       call_->announced_after = call_->command.after_heavy_version();
     }
     if (result->lacks_parts()) call_->parts_sent = call_->parts_saved = 0;
-    gate_.leave(then, call_->ticket);
+    gate_.leave(then, call_->write);
     enter(then, std::exchange(call_, nullptr));
   });
 }
@@ -107,7 +107,7 @@ void HeavyCalls::finish(Instant now, absl::StatusOr<wire::CommandResult> result)
     previous_version_ = std::exchange(last_version_, result->version());
     last_saved_at_ = now;
   }
-  gate_.leave(now, call_->ticket);
+  gate_.leave(now, call_->write);
   std::exchange(call_, nullptr)->done(now, std::move(result));
 }
 

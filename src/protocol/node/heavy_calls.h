@@ -28,7 +28,7 @@ class HeavyCalls {
              WriteGate& gate, Save save)
       : self_(self), config_(config), lease_(lease), disk_(disk), gate_(gate), save_(std::move(save)) {}
 
-  void submit(Instant now, const WriteGate::Ticket& ticket, wire::Command command, Submitted done);
+  void submit(Instant now, const WriteGate::Write& write, wire::Command command, Submitted done);
 
   // Whether the last one is saved, servers have made the room that it asked for, and replicas have followed
   // it.

@@ -32,35 +32,35 @@ std::uint64_t estimate_work(const ConfigMachine& config, const wire::Command& co
   return work;
 }
 
-absl::Status refusal_of(Instant now, const WriteGate::Ticket& ticket) {
-  if (ticket.called_off.stop_requested()) return absl::AbortedError("the caller hung up");
-  if (now < ticket.since + kLongestWait) return absl::OkStatus();
+absl::Status refusal_of(Instant now, const WriteGate::Write& write) {
+  if (write.called_off.stop_requested()) return absl::AbortedError("the caller hung up");
+  if (now < write.since + kLongestWait) return absl::OkStatus();
   return absl::ResourceExhaustedError(
       "the servers are still applying earlier changes, so this one was not made; try again");
 }
 
 }  // namespace
 
-WriteGate::Ticket WriteGate::ticket_for(Instant now, const wire::Command& command) const {
+WriteGate::Write WriteGate::write_for(Instant now, const wire::Command& command) const {
   const std::uint64_t work = estimate_work(config_, command);
   if (command.ByteSizeLong() > kCommandPartBytes || config_.is_heavy(command))
     return {Size::kHeavy, work, now};
   return {work <= kMostSmallWork ? Size::kSmall : Size::kMedium, work, now};
 }
 
-void WriteGate::enter(Instant now, const Ticket& ticket, Turn turn) {
+void WriteGate::enter(Instant now, const Write& write, Turn turn) {
   observe_servers(now);
-  std::deque<Waiter>& waiting = lane_of(ticket.size).waiting;
+  std::deque<Waiter>& waiting = lane_of(write.size).waiting;
   if (waiting.empty()) {
-    if (ticket.size != Size::kHeavy && take_room(now, ticket)) return turn(now, absl::OkStatus());
+    if (write.size != Size::kHeavy && take_room(now, write)) return turn(now, absl::OkStatus());
     next_check_ = now;
   }
-  const auto since = [](const Waiter& waiter) { return waiter.ticket.since; };
-  waiting.insert(std::ranges::upper_bound(waiting, ticket.since, {}, since), {ticket, std::move(turn)});
+  const auto since = [](const Waiter& waiter) { return waiter.write.since; };
+  waiting.insert(std::ranges::upper_bound(waiting, write.since, {}, since), {write, std::move(turn)});
 }
 
-void WriteGate::leave(Instant now, const Ticket& ticket) {
-  lane_of(ticket.size).in_flight -= ticket.work;
+void WriteGate::leave(Instant now, const Write& write) {
+  lane_of(write.size).in_flight -= write.work;
   next_check_ = now;
 }
 
@@ -79,10 +79,10 @@ void WriteGate::tick(Instant now, absl::FunctionRef<bool()> heavy_may_start) {
   release_answers(now);
   for (Lane& lane : lanes_) {
     while (!lane.waiting.empty()) {
-      const Ticket ticket = lane.waiting.front().ticket;
-      const absl::Status refusal = refusal_of(now, ticket);
-      if (refusal.ok() && ticket.size == Size::kHeavy && !heavy_may_start()) break;
-      if (refusal.ok() && !take_room(now, ticket)) break;
+      const Write write = lane.waiting.front().write;
+      const absl::Status refusal = refusal_of(now, write);
+      if (refusal.ok() && write.size == Size::kHeavy && !heavy_may_start()) break;
+      if (refusal.ok() && !take_room(now, write)) break;
       const Turn turn = std::move(lane.waiting.front().turn);
       lane.waiting.pop_front();
       turn(now, refusal);
@@ -108,20 +108,20 @@ void WriteGate::observe_servers(Instant now) {
   backlog_.observe(now, servers);
 }
 
-bool WriteGate::take_room(Instant now, const Ticket& ticket) {
-  Lane& lane = lane_of(ticket.size);
+bool WriteGate::take_room(Instant now, const Write& write) {
+  Lane& lane = lane_of(write.size);
   // Every other replica may be letting in as much as this one, unseen until it is saved.
   const std::uint64_t replicas = config_.region().replicas.size();
   const bool has_room = backlog_.has_room(replicas * lane.in_flight);
-  const bool is_small = ticket.size == Size::kSmall;
+  const bool is_small = write.size == Size::kSmall;
   if (!is_small && !has_room) return false;
   if (is_small ? !has_room : backlog_.has_straggler()) {
     if (now < lane.next_trickle) return false;
     const double gap =
-        static_cast<double>(replicas * ticket.work) / (is_small ? kSmallTrickle : kLargeTrickle);
+        static_cast<double>(replicas * write.work) / (is_small ? kSmallTrickle : kLargeTrickle);
     lane.next_trickle = now + std::min(from_seconds(gap), kLongestTrickleGap);
   }
-  lane.in_flight += ticket.work;
+  lane.in_flight += write.work;
   return true;
 }
 

@@ -27,7 +27,7 @@ class WriteGate {
   // Writes wait in one lane for each size, so that a flood of one size does not shut out the others.
   enum class Size : std::uint8_t { kSmall, kMedium, kHeavy };
 
-  struct Ticket {
+  struct Write {
     Size size = Size::kSmall;
     std::uint64_t work = 0;      // An estimate of what it adds to the DeltaLog.
     Instant since;               // When it began to wait.
@@ -40,11 +40,11 @@ class WriteGate {
   WriteGate(const ConfigMachine& config, const LeaseService& lease)
       : config_(config), lease_(lease), backlog_(config.deltas()) {}
 
-  [[nodiscard]] Ticket ticket_for(Instant now, const wire::Command& command) const;
+  [[nodiscard]] Write write_for(Instant now, const wire::Command& command) const;
 
   // A write that is not heavy may get its turn inside this call. Call leave() when its turn is over.
-  void enter(Instant now, const Ticket& ticket, Turn turn);
-  void leave(Instant now, const Ticket& ticket);
+  void enter(Instant now, const Write& write, Turn turn);
+  void leave(Instant now, const Write& write);
 
   // Wraps a write's callback, so that it gets a success only once the servers are about to apply the write.
   [[nodiscard]] Submitted hold_answer(Submitted done);
@@ -55,7 +55,7 @@ class WriteGate {
 
  private:
   struct Waiter {
-    Ticket ticket;
+    Write write;
     Turn turn;
   };
   struct Lane {
@@ -71,7 +71,7 @@ class WriteGate {
 
   Lane& lane_of(Size size) { return lanes_.at(static_cast<std::size_t>(size)); }
   void observe_servers(Instant now);
-  [[nodiscard]] bool take_room(Instant now, const Ticket& ticket);
+  [[nodiscard]] bool take_room(Instant now, const Write& write);
   void release_answers(Instant now);
 
   const ConfigMachine& config_;

@@ -3,7 +3,7 @@
 #include <deque>
 #include <vector>
 
-#include "session/detours.h"
+#include "session/owner_ways.h"
 #include "session/shard_agent.h"
 
 namespace tidegate {
@@ -54,7 +54,7 @@ class Agent {
   NodeId self_;
   Policer& policer_;
   LeaseTerms usual_terms_;  // Without the detours.
-  Detours detours_;
+  OwnerWays detours_;
   LadderKeeper ladder_;
   Links links_;
   AgentStats stats_;

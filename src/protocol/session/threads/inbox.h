@@ -44,7 +44,6 @@ class Parcel {
 class ThreadInbox {
  public:
   [[nodiscard]] bool is_empty() const { return waiting_since_.get() == kNever; }
-  [[nodiscard]] Instant waiting_since() const { return waiting_since_.get(); }  // Or kNever.
   [[nodiscard]] bool is_overrun(Instant now) const;
 
   // Returns whether the thread must be woken.
