@@ -69,9 +69,9 @@ void TokenStore::follow_between_calls(const std::stop_token& stop) {
 }
 
 absl::StatusOr<TokenStore::Callers> TokenStore::load(const std::string& path) {
-  TIDEGATE_ASSIGN(const std::vector<Token> tokens, load_tokens(path));
+  TIDEGATE_ASSIGN(const std::vector<ApiToken> tokens, load_tokens(path));
   Callers callers;
-  for (const Token& token : tokens) callers[digest_of(token.secret)] = {token.name, token.access};
+  for (const ApiToken& token : tokens) callers[digest_of(token.secret)] = {token.name, token.access};
   return callers;
 }
 

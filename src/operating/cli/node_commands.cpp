@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/status.h"
+#include "cli/allocator_daemon.h"
 #include "cli/command_line.h"
 #include "cli/on_run.h"
 #include "daemon/attach/attached_server.h"

@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "base/status.h"
-#include "cluster/layout.h"
 #include "commands/commands.h"
 #include "commands/output.h"
 #include "commands/target.h"
@@ -155,8 +154,8 @@ absl::StatusOr<Duration> parse_span(const std::string& text) {
 
 void run(const Arguments& arguments, std::optional<OverrideMode> mode) {
   const Duration span = or_fail(parse_span(arguments.span));
-  const RegionFile file = or_fail(load_region_file(
-      arguments.dir.empty() ? arguments.config : ClusterLayout{arguments.dir}.region_file()));
+  const RegionFile file =
+      or_fail(load_region_file(arguments.dir.empty() ? arguments.config : arguments.dir / "region.json"));
   const auto servers = or_fail(chosen_servers(file, arguments, mode.has_value()));
   std::optional<Override> order;
   if (mode) order = {*mode, span};

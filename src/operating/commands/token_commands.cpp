@@ -29,7 +29,7 @@ Fd lock_folder_of(const std::string& file) {
 
 // Refuses to write a file that an allocator would not take. One that could read the old file must be able to
 // read the new one, or it would keep the old tokens.
-void store(const std::string& file, const std::vector<Token>& tokens) {
+void store(const std::string& file, const std::vector<ApiToken>& tokens) {
   if (tokens.empty()) fail(absl::InvalidArgumentError("that is the file's last token; add another first"));
   const std::string text = write_tokens(tokens, read_small_file(file).value_or(""));
   if (or_fail(parse_tokens(text)).size() != tokens.size())
@@ -50,11 +50,11 @@ void add_add(CLI::App& parent) {
   command.callback([=] {
     const auto path = file->as<std::string>();
     const Fd lock = lock_folder_of(path);
-    auto tokens = std::filesystem::exists(path) ? or_fail(load_tokens(path)) : std::vector<Token>{};
-    const Token token{name->as<std::string>(),
-                      access->as<std::string>() == "read" ? http::Access::kRead : http::Access::kWrite,
-                      random_secret()};
-    if (std::ranges::count(tokens, token.name, &Token::name) > 0) {
+    auto tokens = std::filesystem::exists(path) ? or_fail(load_tokens(path)) : std::vector<ApiToken>{};
+    const ApiToken token{name->as<std::string>(),
+                         access->as<std::string>() == "read" ? http::Access::kRead : http::Access::kWrite,
+                         random_secret()};
+    if (std::ranges::count(tokens, token.name, &ApiToken::name) > 0) {
       fail(absl::AlreadyExistsError(fmt::format("{} already has a token named {}", path, token.name)));
     }
     tokens.push_back(token);
@@ -71,8 +71,8 @@ void add_remove(CLI::App& parent) {
     const auto path = file->as<std::string>();
     const Fd lock = lock_folder_of(path);
     auto tokens = or_fail(load_tokens(path));
-    if (std::erase_if(tokens, [name](const Token& token) { return token.name == name->as<std::string>(); }) ==
-        0) {
+    if (std::erase_if(tokens,
+                      [name](const ApiToken& token) { return token.name == name->as<std::string>(); }) == 0) {
       fail(absl::NotFoundError(fmt::format("{} has no token named {}", path, name->as<std::string>())));
     }
     store(path, tokens);

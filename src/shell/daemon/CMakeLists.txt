@@ -1,7 +1,7 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(Bpf REQUIRED IMPORTED_TARGET GLOBAL libbpf>=1.1)
 
-tidegate_component(daemon LINK tidegate_admin tidegate_http tidegate_monitor tidegate_net tidegate_node tidegate_packet tidegate_store
+tidegate_component(daemon LINK tidegate_http tidegate_monitor tidegate_net tidegate_node tidegate_packet tidegate_store
   PkgConfig::Bpf
   TEST_LINK tidegate_client tidegate_cluster)
 tidegate_test_needs_program(daemon)
@@ -47,7 +47,8 @@ if(BUILD_TESTING)
   add_test(NAME bpf_limits COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/network/test_bpf_limits.py ${bpf_object})
   add_executable(load_programs ${PROJECT_SOURCE_DIR}/tests/network/load_programs.cpp)
   target_link_libraries(load_programs PRIVATE tidegate_daemon)
-  add_executable(verdicts_test ${PROJECT_SOURCE_DIR}/tests/network/verdicts_test.cpp)
+  add_executable(verdicts_test ${PROJECT_SOURCE_DIR}/tests/network/verdicts_test.cpp
+                               ${PROJECT_SOURCE_DIR}/tests/network/verdicts.cpp)
   target_link_libraries(verdicts_test PRIVATE tidegate_daemon GTest::gmock)
   add_test(NAME bpf_verdicts COMMAND verdicts_test)
   set_tests_properties(bpf_verdicts PROPERTIES SKIP_RETURN_CODE 77)

@@ -1,5 +1,5 @@
 // The `tidegate-check` program: `tidegate` with the checking tools, and nodes that obey a loopback cluster.
-#include "cli/cluster_commands.h"
+#include "check/cluster_commands.h"
 #include "cli/command_line.h"
 #include "cluster/harness.h"
 #include "lab/commands.h"

@@ -32,7 +32,7 @@ std::vector<std::string> words_of(absl::string_view line) {
   return words;
 }
 
-absl::StatusOr<Token> parse_token(const std::vector<std::string>& words) {
+absl::StatusOr<ApiToken> parse_token(const std::vector<std::string>& words) {
   if (words.size() != 3 || (words[1] != "read" && words[1] != "write")) {
     return absl::InvalidArgumentError("write NAME read|write SECRET");
   }
@@ -43,15 +43,15 @@ absl::StatusOr<Token> parse_token(const std::vector<std::string>& words) {
   if (words[2].size() < kShortestSecret) {
     return absl::InvalidArgumentError(fmt::format("a secret needs at least {} characters", kShortestSecret));
   }
-  return Token{words[0], words[1] == "read" ? http::Access::kRead : http::Access::kWrite, words[2]};
+  return ApiToken{words[0], words[1] == "read" ? http::Access::kRead : http::Access::kWrite, words[2]};
 }
 
 }  // namespace
 
-absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& file) {
+absl::StatusOr<std::vector<ApiToken>> parse_tokens(const std::string& file) {
   if (absl::StrContains(file, '\0')) return absl::InvalidArgumentError("it is not ASCII or UTF-8");
   const std::string text(absl::StripPrefix(file, kByteOrderMark));
-  std::vector<Token> tokens;
+  std::vector<ApiToken> tokens;
   std::size_t number = 0;
   for (const auto line : absl::StrSplit(text, '\n')) {
     ++number;
@@ -60,7 +60,7 @@ absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& file) {
     if (tokens.empty() && words.size() == 1 && is_bare_secret(words[0], text))
       words.insert(words.begin(), {"admin", "write"});
     auto token = parse_token(words);
-    if (token.ok() && std::ranges::count(tokens, token->secret, &Token::secret) > 0) {
+    if (token.ok() && std::ranges::count(tokens, token->secret, &ApiToken::secret) > 0) {
       token = absl::InvalidArgumentError("an earlier line has the same secret");
     }
     if (!token.ok()) return in_context(fmt::format("line {}", number), token.status());
@@ -69,7 +69,7 @@ absl::StatusOr<std::vector<Token>> parse_tokens(const std::string& file) {
   return tokens;
 }
 
-absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path) {
+absl::StatusOr<std::vector<ApiToken>> load_tokens(const std::string& path) {
   TIDEGATE_ASSIGN(const std::string text, read_small_file(path));
   auto tokens = parse_tokens(text);
   if (!tokens.ok()) return in_context(path, tokens.status());
@@ -77,7 +77,7 @@ absl::StatusOr<std::vector<Token>> load_tokens(const std::string& path) {
   return tokens;
 }
 
-std::string write_tokens(std::span<const Token> tokens, const std::string& earlier) {
+std::string write_tokens(std::span<const ApiToken> tokens, const std::string& earlier) {
   std::string text;
   const auto write_next = [&] {
     text += fmt::format("{} {} {}\n", tokens[0].name, access_name(tokens[0].access), tokens[0].secret);

@@ -1,4 +1,4 @@
-#include "cli/cluster_commands.h"
+#include "check/cluster_commands.h"
 
 #include <fmt/core.h>
 

@@ -1,3 +1,5 @@
+#include "cli/allocator_daemon.h"
+
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -11,7 +13,6 @@
 #include "base/status.h"
 #include "daemon/certificate_watch.h"
 #include "daemon/control_port.h"
-#include "daemon/daemons.h"
 #include "daemon/disk_post.h"
 #include "daemon/founding.h"
 #include "daemon/process.h"
