@@ -18,6 +18,16 @@ using std::this_thread::sleep_for;
 using telemetry::kInterval;
 using telemetry::Second;
 
+// As a stuck disk would.
+[[nodiscard]] bool try_freeze(pid_t thread) {
+  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) return false;
+  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
+  waitpid(thread, nullptr, __WALL);
+  return true;
+}
+
+void thaw(pid_t thread) { ptrace(PTRACE_DETACH, thread, nullptr, nullptr); }
+
 class BadDisk : public WatchedCluster {
  protected:
   json usage() {
@@ -145,11 +155,9 @@ TEST_F(BadDisk, AServerOnAnothersFileDoesNotBillItsTrafficAgain) {
 TEST_F(BadDisk, StatusNamesAServerWhoseDiskIsStuck) {
   const pid_t thread = monitor_of(server_id(0));
   ASSERT_FALSE(status_names_disk_of_s0());
-  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
-  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  waitpid(thread, nullptr, __WALL);
+  if (!try_freeze(thread)) GTEST_SKIP() << "ptrace is not allowed here";
   EXPECT_TRUE(wait_until(kPatience, [&] { return status_names_disk_of_s0(); }));
-  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  thaw(thread);
   EXPECT_TRUE(wait_until(kPatience, [&] { return !status_names_disk_of_s0(); }));
 }
 
@@ -160,15 +168,13 @@ TEST_F(BadDisk, AServerWhoseDiskIsStuckBillsEachIntervalItsOwnBytes) {
   const Instant latest_end = local_now() + 13s;
   let_seconds_end();
   const pid_t thread = monitor_of(server_id(0));
-  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
-  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  waitpid(thread, nullptr, __WALL);
+  if (!try_freeze(thread)) GTEST_SKIP() << "ptrace is not allowed here";
   send_for(1s);
   const bool in_time = local_now() + 1s < earliest_end;
   sleep_for(latest_end - local_now());
   const std::uint64_t early = sunk_bytes;
   send_for(1s);
-  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  thaw(thread);
   if (!in_time) GTEST_SKIP() << "the region took too long to start";
 
   let_seconds_end();
@@ -185,12 +191,10 @@ TEST_P(BrieflyStuckDisk, ItsServerKeepsTheSecondsApart) {
   let_seconds_end();
   let_seconds_end();
   const pid_t thread = monitor_of(server_id(0));
-  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
-  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  waitpid(thread, nullptr, __WALL);
+  if (!try_freeze(thread)) GTEST_SKIP() << "ptrace is not allowed here";
   send_for(500ms);
   sleep_for(GetParam() * 1s);
-  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  thaw(thread);
 
   ASSERT_GT(sunk_bytes, 0);
   json explained;
@@ -229,13 +233,11 @@ TEST_F(BadDisk, APausedServerBillsWhatWaitedForItToTheIntervalInWhichItWakes) {
 TEST_F(BadDisk, AServerThatIsStoppedWhileItsDiskIsStuckLosesNothing) {
   let_seconds_end();
   const pid_t thread = monitor_of(server_id(0));
-  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
-  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  waitpid(thread, nullptr, __WALL);
+  if (!try_freeze(thread)) GTEST_SKIP() << "ptrace is not allowed here";
   send_for(1s);
   std::jthread stopper([&] { fault({"stop", "s0"}); });
   sleep_for(3s);
-  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  thaw(thread);
   stopper.join();
 
   fault({"start", "s0"});
@@ -248,14 +250,12 @@ TEST_F(BadDisk, AServerThatIsStoppedWhileItsDiskIsStuckLosesNothing) {
 TEST_F(BadDisk, NorDoesOneThatIsDrainedFirst) {
   let_seconds_end();
   const pid_t thread = monitor_of(server_id(0));
-  if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0) GTEST_SKIP() << "ptrace is not allowed here";
-  ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-  waitpid(thread, nullptr, __WALL);
+  if (!try_freeze(thread)) GTEST_SKIP() << "ptrace is not allowed here";
   send_for(1s);
   run({"fleet", "drain", "s0"});
   std::jthread stopper([&] { fault({"stop", "s0"}); });
   sleep_for(3s);
-  ptrace(PTRACE_DETACH, thread, nullptr, nullptr);
+  thaw(thread);
   stopper.join();
 
   ASSERT_GT(sunk_bytes, 0);
