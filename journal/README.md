@@ -120,6 +120,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 ## Tools that check the promises
 
 - [checking-tools](checking-tools.md): The checking tools are a program apart from the product.
+- [source-size](source-size.md): A search for dead and repeated code found almost none, and what makes the source longer than 0.5.0's.
 - [simulator](simulator.md): Whole regions run from a seed, with faults. **Partly superseded** by [core](core.md).
 - [load-schedules](load-schedules.md): A second family of simulated schedules, for hard traffic.
 - [lab](lab.md): Real processes are judged by their packets alone.
