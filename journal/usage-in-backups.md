@@ -41,7 +41,9 @@ needs no rule of its own. Five things were new.
 The book is read on the monitor's thread, 128 pages at a time, and an interval whose digest changes meanwhile is read again.
 
 `GET /v1/backup` is a whole file by itself, since programs for 0.5.0 save only that answer. It stops at 256 MiB of usage, and
-says so in a header and in the file. Below level 3 a backup is as before, since 0.5.0 refuses any other.
+says so in a header and in the file. Below level 3 a backup is as before, since 0.5.0 restores no other.
+The file first had a new format version, and then 0.5.0's command refused to save it, which would have stopped a nightly job. So it
+has the old seal around its frames.
 
 A quota's carried count assumed that no bytes of the old region lie in the last 5 s before the founding. The restored ones
 do, in a quick drill, so that test now allows for `kFoundingTime`.

@@ -29,6 +29,10 @@ TEST(BackupFile, SaysWhetherItHasAllUsage) {
   EXPECT_FALSE(check_backup(BackupReader(backup_with_parts({"i300"})))->is_whole);
 }
 
+TEST(BackupFile, PassesTheCheckWithWhichAnEarlierReleaseSavesIt) {
+  EXPECT_TRUE(open_backup(backup_with_parts({"i300", ""})).ok());
+}
+
 TEST(BackupFile, AnyFlippedBitCutOrAdditionIsNoticed) {
   const std::string backup = backup_with_parts({"i300", ""});
   const auto is_taken = [](const std::string& bytes) {

@@ -23,11 +23,9 @@ std::string word(std::uint64_t number) {
   return {bytes.data(), bytes.size()};
 }
 
-std::string prefix() { return "tidegate" + word(kBackupFormatWithUsage); }
+std::string prefix() { return "tidegate" + word(1) + word(0) + "tg-parts" + word(kBackupFormatWithUsage); }
 
-std::uint64_t checksum_of(std::string_view bytes, std::uint64_t seed = 0) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
+std::uint64_t checksum_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
 absl::Status unreadable(std::string_view cause) {
   return absl::InvalidArgumentError(absl::StrCat("cannot read the backup: ", std::string(cause)));
@@ -59,13 +57,27 @@ absl::StatusOr<wire::UsagePart> open_usage(std::string_view sealed) {
   return part;
 }
 
-void BackupWriter::append(std::string_view frame, std::string& out) {
-  if (!checksum_) out += prefix();
-  checksum_ = checksum_of(frame, checksum_.value_or(0));
-  out += word(frame.size());
-  out += frame;
-  out += word(*checksum_);
+std::string_view RunningChecksum::add(std::string_view bytes) {
+  if (!state_) {
+    state_.reset(XXH3_createState(), XXH3_freeState);
+    XXH3_64bits_reset(state_.get());
+  }
+  XXH3_64bits_update(state_.get(), bytes.data(), bytes.size());
+  return bytes;
 }
+
+std::string RunningChecksum::word() const { return consensus::word(XXH3_64bits_digest(state_.get())); }
+
+void BackupWriter::append(std::string_view frame, std::string& out) {
+  if (!checksum_.has_begun()) out += checksum_.add(prefix());
+  out += checksum_.add(word(frame.size()));
+  out += checksum_.add(frame);
+  out += checksum_.word();
+  checksum_.add(checksum_.word());
+}
+
+// The last frame's checksum is the seal's.
+void BackupWriter::finish(std::string& out) { append("", out); }
 
 BackupReader::BackupReader(std::string_view backup)
     : source_([backup](std::size_t bytes) mutable {
@@ -75,16 +87,19 @@ BackupReader::BackupReader(std::string_view backup)
       }) {}
 
 absl::StatusOr<std::string_view> BackupReader::next() {
-  if (!checksum_ && source_(kBackupPrefixBytes) != prefix()) return unreadable("it is no backup with usage");
-  const std::string_view length = source_(kWord);
+  const bool is_first = !checksum_.has_begun();
+  if (is_first && checksum_.add(source_(kBackupPrefixBytes)) != prefix())
+    return unreadable("it is no backup with usage");
+  const std::string_view length = checksum_.add(source_(kWord));
   if (length.size() < kWord) return damaged();
   std::uint64_t size = 0;
   std::memcpy(&size, length.data(), kWord);
-  if (size > (checksum_ ? kMaxUsagePartBytes : kMaxGroupsBytes)) return damaged();
+  if (size > (is_first ? kMaxGroupsBytes : kMaxUsagePartBytes)) return damaged();
   const std::string_view bytes = source_(size + kWord);
   if (bytes.size() < size + kWord) return damaged();
-  checksum_ = checksum_of(bytes.substr(0, size), checksum_.value_or(0));
-  if (!bytes.ends_with(word(*checksum_))) return damaged();
+  checksum_.add(bytes.substr(0, size));
+  if (!bytes.ends_with(checksum_.word())) return damaged();
+  checksum_.add(bytes.substr(size));
   if (size > 0) return bytes.substr(0, size);
   if (!source_(1).empty()) return unreadable("there are bytes after its end");
   return std::string_view();

@@ -2,20 +2,23 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "absl/status/statusor.h"
 #include "wire/backup.pb.h"
 
-// A backup with usage can be larger than memory. After a magic string and its version it has frames: the
+struct XXH3_state_s;
+
+// A backup with usage can be larger than memory. It is sealed as in snapshot_format.h, with no header, so
+// that an earlier release's command still saves it. The state is a magic string, a version, and frames: the
 // backup of the groups, each part of the usage, and an empty one. A frame is a length, the bytes, and a
-// checksum of those and of all before them. Numbers are little-endian.
+// checksum of the file so far.
 namespace tidegate::consensus {
 
 inline constexpr std::uint64_t kBackupFormatWithUsage = 2;
-inline constexpr std::size_t kBackupPrefixBytes = 16;
+inline constexpr std::size_t kBackupPrefixBytes = 40;
 inline constexpr std::size_t kMaxUsagePartBytes = std::size_t{64} << 20;
 
 // Otherwise it is a backup of the groups alone, or none. It looks only at the prefix.
@@ -25,14 +28,24 @@ inline constexpr std::size_t kMaxUsagePartBytes = std::size_t{64} << 20;
 [[nodiscard]] std::string seal_usage(const wire::UsagePart& part);
 [[nodiscard]] absl::StatusOr<wire::UsagePart> open_usage(std::string_view sealed);
 
+class RunningChecksum {
+ public:
+  [[nodiscard]] bool has_begun() const { return state_ != nullptr; }
+  std::string_view add(std::string_view bytes);  // Returns them.
+  [[nodiscard]] std::string word() const;
+
+ private:
+  std::shared_ptr<XXH3_state_s> state_;
+};
+
 class BackupWriter {
  public:
   // Appends a frame, after the prefix if it is the first.
   void append(std::string_view frame, std::string& out);
-  void finish(std::string& out) { append("", out); }
+  void finish(std::string& out);
 
  private:
-  std::optional<std::uint64_t> checksum_;
+  RunningChecksum checksum_;
 };
 
 class BackupReader {
@@ -48,7 +61,7 @@ class BackupReader {
 
  private:
   Source source_;
-  std::optional<std::uint64_t> checksum_;
+  RunningChecksum checksum_;
 };
 
 struct UsageExtent {
