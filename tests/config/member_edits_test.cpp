@@ -76,6 +76,30 @@ TEST(MemberEdits, GiveWhatAnEditOfTheWholeListGives) {
   }
 }
 
+// A digest may go on from the one before, if the list has only grown since.
+TEST(MemberEdits, ADigestDoesNotDependOnTheOneBefore) {
+  std::mt19937_64 random(1);
+  std::vector<Prefix> members(3'000);
+  for (Prefix& member : members) member = random_member(random, 0);
+  std::vector<GroupPtr> steps = {group_of(members)};
+  while (steps.size() < 400) {
+    Group group = *steps.back();
+    if (steps.size() % 50 == 0) group.name += "x";
+    const std::vector<Prefix> named = {steps.size() % 7 == 0 ? members[steps.size()]
+                                                             : random_member(random, 0)};
+    ASSERT_FALSE(steps.size() % 7 == 0 ? cut_members(named, MappedPiece::kDropped, group)
+                                       : add_members(named, group));
+    steps.push_back(std::make_shared<const Group>(std::move(group)));
+  }
+  std::vector<std::uint64_t> in_turn(steps.size());
+  std::ranges::transform(steps, in_turn.begin(), digest_of);
+  for (std::size_t i = 0; i < steps.size(); ++i) {
+    Group rebuilt = *steps[i];
+    rebuilt.packed_members = PackedList(rebuilt.members());
+    ASSERT_EQ(digest_of(std::make_shared<const Group>(std::move(rebuilt))), in_turn[i]) << i;
+  }
+}
+
 std::size_t pieces_not_shared(const PackedList& list, const PackedList& other) {
   std::set<const void*> pieces;
   for (std::size_t i = 0; i < list.piece_count(); ++i) pieces.insert(list.piece(i).data());

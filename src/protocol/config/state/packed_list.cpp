@@ -137,11 +137,19 @@ void PackedList::replace(std::size_t first, std::size_t end, std::string packed)
 }
 
 std::vector<Prefix> PackedList::not_shared_with(const PackedList& other) const {
+  std::size_t head = 0;  // So many pieces are shared at each end, which after most edits are nearly all.
+  std::size_t tail = 0;
+  if (piece_count() > 1 && other.piece_count() > 1) {
+    const auto& ours = std::get<Pieces>(content_);
+    const auto& theirs = std::get<Pieces>(other.content_);
+    head = std::ranges::mismatch(ours, theirs).in1 - ours.begin();
+    tail = std::ranges::mismatch(std::views::reverse(ours), std::views::reverse(theirs)).in1 - ours.rbegin();
+  }
   absl::flat_hash_set<const void*> shared;
-  for (std::size_t i = 0; piece_count() > 1 && i < other.piece_count(); ++i)
+  for (std::size_t i = head; piece_count() > 1 && i + tail < other.piece_count(); ++i)
     shared.insert(other.piece(i).data());
   Runs runs;
-  for (std::size_t i = 0; i < piece_count(); ++i) {
+  for (std::size_t i = head; i + tail < piece_count(); ++i) {
     if (!shared.contains(piece(i).data())) add_run(runs, {i, i + 1});
   }
   std::vector<Prefix> members = unpack(runs);
