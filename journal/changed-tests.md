@@ -692,3 +692,12 @@ offering the cap, and [one flow did not](bugs/one-flow-backs-off.md) in one run 
 | test | what has changed | why |
 | --- | --- | --- |
 | `NewPlace.ARestoredRegionBillsTheLostOnesUsageOnceItIsAdopted` | It restores with `--without-usage`. The assertions stand | It expects an empty bill until the adoption. A new test restores the usage |
+
+## For quotas and customers' tokens
+
+Only their author has read these.
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `CustomerTest.ItExpiresDiesWithItsGroup*` | It reads the first group's serial with the operator's token. The assertions stand | A customer now sees its own serial as 0. Any other would still show |
+| `Quotas.KnownIssueAGroupThatAnImportBringsBack*` | It is an ordinary test, with more cases | It passes |
