@@ -79,7 +79,7 @@ storms, 60 storms with `--tcp`, 10 each of loads, loads with `--tcp`, ceilings a
 **The rig.** `tbf` must get copies of the packets, through `ifb`, or the sender's own kernel may hold it back. Round trips
 come from delaying the acknowledgements. With those, 64 flows got under 3 Gbps from `tbf` too, so they are left out.
 
-**Misses that are not traced.** In [the manual's runs](../docs/performance.md#on-large-caps), one BBR flow got 75% at
+**Misses that are not traced.** In [the manual's runs](past-figures.md#tcp-on-large-caps-before-060), one BBR flow got 75% at
 5 Gbps, and two later runs got 99%. At 1 Gbps, 64 BBR flows sent 9% again.
 
 ## A call beside a download

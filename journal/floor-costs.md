@@ -294,7 +294,7 @@ The router's figure follows the part of the packets that went to the daemon, whi
 
 ### TCP and restarts
 
-0.4.0 and `2499d60b` ran in turn, on seeds 941101 to 941103, with five runs of `scripts/bench-tcp` side by side on 32 cores. [The manual](../docs/performance.md#tcp) has every row of the new code. These are the rows that differ, or that had missed before.
+0.4.0 and `2499d60b` ran in turn, on seeds 941101 to 941103, with five runs of `scripts/bench-tcp` side by side on 32 cores. [The page of past figures](past-figures.md#tcp-on-small-caps-on-050) has every row of the new code. These are the rows that differ, or that had missed before.
 
 | figure | 0.4.0 | new |
 | --- | --- | --- |

@@ -81,7 +81,7 @@ Real processes on 32 cores, in turn, on seeds 554101 to 554103 of 16 s. The late
 | servers' CPU for each packet, µs | 10 | 27 to 28 | **28 to 29** |
 | slice and demand entries a second | 10,000 | 6,000 to 6,900 | **13,700 to 14,900** |
 
-[Three later runs](../docs/performance.md#at-peak) on other seeds lost 0.010, 0.000 and 0.005% under the cap, and release 0.3.0 lost 0.005, 0.010 and 0.002% beside them. So some cause is left, which both may share. Those runs did not count drops by line.
+[Three later runs](past-figures.md#the-peak-on-040) on other seeds lost 0.010, 0.000 and 0.005% under the cap, and release 0.3.0 lost 0.005, 0.010 and 0.002% beside them. So some cause is left, which both may share. Those runs did not count drops by line.
 Two of them also had a dip a second after the move back to four servers, which the release did not have. Its timing suggests the guard's answer to the move's own burst.
 
 ## Why the targets are still missed

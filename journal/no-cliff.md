@@ -142,7 +142,7 @@ on a full machine.
 
 ## What is left
 
-[The manual](../docs/performance.md#a-full-machine) has the guard's table, which took 394 s. It includes
+[The page of past figures](past-figures.md#a-full-machine-before-encryption) has the guard's table, which took 394 s. It includes
 [the work on late nodes](late-nodes.md). The forwarded rate no longer collapses, and the region is whole within a second.
 **The order of the losses and the leases still miss their targets.** The heaviest load was 1.5 and 1.8 times what the
 region forwarded at best, so twice that was not reached. No allocator was starved by itself on real processes.

@@ -2,7 +2,7 @@
 
 > **Superseded** by [the current figures](../docs/performance.md). The "desk" was the part of the owner that handed out tokens; [pools](../docs/developers/slices.md#tokens) do that now.
 
-[The last section](#from-020-to-the-making-of-040) has figures of later commits. The manual carried all others for 0.1.0, until the core was replaced. They describe the old core, or older code round it, and are kept for comparison with
+The last two sections have figures of later commits, [up to 0.4.0](#from-020-to-the-making-of-040) and [up to 0.6.0](#from-040-to-the-making-of-060). The manual carried all others for 0.1.0, until the core was replaced. They describe the old core, or older code round it, and are kept for comparison with
 [today's](../docs/performance.md). Targets and explanations are those of the time. The plots, and `scripts/plot-performance` which drew them, are in `39e22d0`.
 
 ## On one machine
@@ -770,3 +770,628 @@ Past about 700 MB, a server's table takes over 2 s to grow for the largest `PUT`
 Sampling for top talkers costs 1.4 to 2.0 ns a packet on a busy 32-core Xeon. Beside 200 Gbps in 1, 300 and 30,000 other groups, a 10 Mbps cap gets 886, 15 and 0.4 samples a second.
 
 On that machine, with 12 servers under `tidegate lab generate s --servers 12 --rate 500Mbps --groups 3750`, telemetry takes 0.08% of a core on each server, and 3.4 kB a second of its disk.
+
+## From 0.4.0 to the making of 0.6.0
+
+The manual carried these tables until 0.6.0, and now has a summary or a newer run of each. A cell gives the median of its runs, with the worst in brackets.
+The machines and the reference region are as [there](../docs/performance.md).
+
+### Other limiters on 0.4.0
+
+    tidegate lab generate peak --seconds 10 --seed SEED
+    tidegate sim run peak --out out [--rival even|poll-100ms|poll-1s]
+
+The simulator plays the reference region's packets through tidegate, and through
+[generous models](../src/checking/sim/README.md#scenarios-and-rivals) of the usual designs. These are three runs of
+`5c4402dd`, on seeds 881211 to 881213.
+
+| limiter | shortfall | the fullest second of a strict cap | the emptiest second of a full cap |
+| --- | --- | --- | --- |
+| tidegate | 0.08% (0.09) | 100.2% (100.2) | 96.6% (96.5) |
+| Polling as in Doorman, every 100 ms | 3.4% (3.6) | 124% (138) | 79% (60) |
+| Polling every second | 18% (18) | 120% (126) | 20% (2) |
+| An even split of each cap | 51% (52) | 123% (126) | 1% (1) |
+
+The models exceed caps because they are given deep buckets, which flatters their shortfall.
+
+### The peak on 0.4.0
+
+    tidegate lab generate out/peak --case move --seconds 16 --seed SEED
+    tidegate lab run out/peak --out out/run
+
+This is the reference region on real processes, while one more group moves between 4 servers and 90. `bbc37edf` and
+release 0.3.0 ran in turn, on seeds 562101 to 562103. Every promise held. The machine's host was busy during the first
+seed.
+
+| figure | target | measured | 0.3.0 |
+| --- | --- | --- | --- |
+| The fullest second of a strict cap | 101% | 100.2% (100.2) | 100.2% (100.2) |
+| The emptiest second of a full cap | 90% | 93.3% (92.9) | 95.5% (92.6) |
+| Shortfall | 0.1% | **0.14% (0.20)** | 0.18% (0.27) |
+| Shortfall of the worst busy group | 2% | 1.7% (**2.1**) | 1.9% (2.6) |
+| Loss of groups under their caps | 0.01% | 0.0002 to 0.0003% | 0.004 to 0.006% |
+| Added delay of smooth caps, p99 | 8 ms | **12 ms (17)** | 14 ms (16) |
+| The same for the worst busy smooth cap | 20 ms | **63 ms (80)** | 92 ms (96) |
+| The same for lumpy caps that are full | 250 ms | 152 ms (197) | 213 ms (229) |
+| The same for lumpy caps under 90% | 10 ms | 9 ms (**12**) | 12 ms (15) |
+| Unfairness between servers | 10 points | **19 (23)** | 22 (22) |
+| The worst recovery from a move from 4 servers to 90 | 25 ms | 14 ms (**208**) | 20 ms (2,567) |
+| The same for the move back | 25 ms | **2,206 ms (2,651)** | 43 ms (2,355) |
+| Asks a second | 70,000 | **102,000 (118,000)** | 197,000 (221,000) |
+| Changes of slices and reports of demand, a second | 10,000 | **12,800 (16,900)** | 6,200 (6,700) |
+| Control traffic | 8 MB/s | **14.6 MB/s (16.7)** | 7.8 MB/s (8.5) |
+| The busiest allocator | 0.25 cores | **1.16 (1.19)** | 1.45 (1.50) |
+| CPU time of all allocators | | 51 to 54 s | 25 to 27 s |
+| CPU time of all servers | | 251 to 259 s | 232 to 242 s |
+
+The move back is worse than in 0.3.0. Busy servers read their packets in batches, so that group's flows stay with the
+pool, which pauses for 10 to 18 ms about once a second. Recovery lasts until the last such dip, although the group's
+emptiest second has 97 to 99%.
+
+Control traffic has grown because each of the 24 shards has [its own headers](joint-datagrams.md). A server
+takes about **24 µs** of CPU for a packet at this rate, where the target is 10. The kernel alone takes 12 of those (two
+runs of eight servers, on a busy machine).
+[The journal](loss-and-delay-at-peak.md#why-the-targets-are-still-missed) has what is known of the other
+misses.
+
+### Hard cases on 0.4.0
+
+    scripts/bench targets --only RUN
+
+Each row is one run of each release. The first four are of `bbc37edf`, on seeds from 562101, and the host was busy
+during the first two. The others are of `47080383`, on seeds 9901 to 9905.
+
+| run | figure | target | measured | 0.3.0 |
+| --- | --- | --- | --- | --- |
+| `move-dead` | Recovery of a strict cap when its 4 servers die and its flows move to 90, twice | 200 ms | **992 and 993 ms**. Three runs of `c8bfc4d8` gave 0 to **545** | 290 and 2,871 ms |
+| `leader-kill` | Shortfall in the second in which an allocator is killed, twice | 0.5% | **1.15 and 0.65%** | 2.94 and 1.63% |
+| `crowded-jumbo` | The emptiest second | 90% | 93.6% | 94.9% |
+| `changes` | The longest time for a change to take effect | 2 s | 17 ms | 2,547 ms |
+| `machine-failure` | Shortfall of the worst busy group | 2% | 1.8% | 2.0% |
+| `all-busy` | Shortfall | | 0.24% | 0.11% |
+| `over-10g` | Added delay of a full cap of 10 Gbps, p99 | 5 ms | 3.6 ms | 4.6 ms |
+| `scanner` | Added delay of a customer beside a scan, p99 | 10 ms | 7.6 ms | 8.2 ms |
+| `ecn-flood` | Unfairness between servers | 10 points | 0.8 | 4.2 |
+
+On `47080383`, `crowded-jumbo` and `changes` each missed the floor once while the host stalled, with seconds of **86%**
+and **87%**.
+
+### TCP on small caps, on 0.5.0
+
+    sudo scripts/bench-tcp --servers 4 --mbps CAP --round-trips 0 40 100
+
+This sends iperf3 through real relays, and in the same run through one central HTB shaper
+([method](../bench/README.md)). The target is 95% of the shaper's goodput. Each case ran three times for 5 s, on
+`2499d60b` and four to ten cores, with seeds 941101 to 941103. Those at 1 Gbps had two servers. Each cell reads
+*tidegate / shaper*. The journal has [0.4.0 on the same seeds](floor-costs.md#tcp-and-restarts).
+
+| download | cap, Mbps | goodput, Mbps | segments sent again, % | ping of another address, p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 CUBIC flow | 2 | 1.9 (1.9) / 1.9 | **6.8** / 5.5 | **110** / 20 |
+| 1 CUBIC flow | 10 | 9.2 (**9.0**) / 9.6 | **3.1** / 0.5 | 21 / 20 |
+| The same with a round trip of 40 ms | 10 | 9.2 (9.2) / 9.7 | 0.5 / 0.1 | 1.1 / 19 |
+| The same with 100 ms | 10 | 9.4 (**8.7**) / 9.6 | 0.0 / 0.0 | 0.0 / 19 |
+| 1 CUBIC flow | 100 | 96.2 (95.9) / 96.5 | 0.2 / 0.0 | 2.5 / 19 |
+| The same with a round trip of 40 ms | 100 | 95.8 (**87.3**) / 96.4 | 0.0 / 0.0 | 0.9 / 19 |
+| The same with 100 ms | 100 | **83.9 (72.8)** / 96.5 | 0.0 / 0.0 | 1.0 / 19 |
+| 1 CUBIC flow | 1,000 | 945 (937) / 965 | 0.0 / 0.0 | 2.9 / 0.5 |
+| 8 BBR flows | 1,000 | 964 (951) / 964 | 0.0 / 0.1 | 2.6 / 0.5 |
+| 1 flow, while another address is flooded on the same server | 100 | 48.2 (**45.4**) / 48.3 | **2.5** / 0.0 | |
+| The same with the flood on another server | 100 | 49.3 (49.0) / 48.3 | 0.2 / 0.0 | |
+| The same with the flood on all servers | 100 | 48.0 (47.9) / 48.3 | 1.2 / 0.0 | |
+| 4 flows beside an upload that fills 10 Mbps on one server | 100 | 96.1 (96.1) / 96.1 | 0.2 / 0.4 | |
+| The same with the upload on all servers | 100 | 91.9 (**90.9**) / 96.1 | 0.5 / 0.4 | |
+| 16 flows on the last living server of eight | 120 ÷ 8 | 14.4 (**13.6**) / 14.5 | **12** / 10 | |
+
+### TCP on large caps, before 0.6.0
+
+    sudo scripts/bench-tcp --only large mixed quic --seconds 3 --gbps N --round-trips MS --routers N
+
+This sends offloaded TCP through attached routers, and then through one `tbf` with a queue of 20 ms. Each case ran three
+times for 3 s, on a quiet EPYC guest. The hosts share the routers' cores, and a router has its default threads unless a row says
+otherwise. Rows on 8 cores have the TCP policy of `cc180393`, and the others that of `11cdd902`.
+The targets are 95% of the shaper's goodput, and twice its segments sent again or 0.5%.
+
+| routers | cap, Gbps | flows | round trip, ms | goodput ÷ `tbf`, % | `tbf`, Gbps | most sent again, %: tidegate / `tbf` | daemons' cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One, on 8 cores | 10 | 1 CUBIC | 0 | 103, 99, 99 | 9.3 to 9.7 | 0.00 / 0.06 | 1.3 |
+| | 10 | 8 or 64 CUBIC | 0 | 99 in all six | 9.7 | 0.09 / 0.09 | 1.8 to 2.3 |
+| | 10 | 1 BBR | 0 | 106, 101, **91** | 8.0 to 8.6 | 0.01 / 0.01 | 0.6 |
+| | 10 | 8 or 64 BBR | 0 | 99 in all six | 9.7 | 0.00 / 0.01 | 1.5 to 2.5 |
+| | 10 | 1 CUBIC | 20 | **85**, 99, **87** | 9.7 to 10.0 | 0.11 / 0.00 | 0.9 |
+| | 10 | 8 CUBIC | 20 | **26**, 99, 99 | 9.7 | 0.11 / 0.01 | 1.8 |
+| | 10 | 1 BBR | 20 | **64, 62, 68** | 9.2 to 9.7 | **10.3** / 0.00 | 1.0 |
+| | 10 | 8 BBR | 20 | 100, 99, 99 | 9.6 | 7.9 / 9.9 | 1.7 |
+| | 2 | 1 CUBIC | 100 | 130, 119, 120 | 1.6 | 0.00 / 0.00 | 0.6 |
+| | 2 | 8 CUBIC | 100 | 97, **3**, 99 | 1.9 | 0.00 / 0.02 | 0.6 |
+| | 1 | 1 CUBIC or BBR | 20 | 99 in all six | 1.0 | 0.33 / 0.07 | 0.7 |
+| | 1 | 1 CUBIC | 100 | 101, 101, 121 | 0.8 to 1.0 | 0.00 / 0.00 | 0.4 |
+| | 1 | 1 BBR | 100 | 97, 99, 95 | 0.9 to 1.0 | **2.2** / 1.0 | 0.4 |
+| Four, on 8 cores | 2 | 8 CUBIC | 20 | 99, 100, 99 | 1.9 | 0.13 / 0.01 | 2.6 |
+| | 2 | 8 CUBIC | 100 | **84**, 101, 98 | 1.8 to 1.9 | 0.22 / 0.05 | 1.7 |
+| One, 4 threads on 16 cores | 25 | 1 CUBIC | 0 | 104, 112, 107 | 15 to 17 | 0.00 / 0.02 | 0.3 |
+| | 25 | 8 CUBIC | 0 | **91**, 99, 97 | 24.1 | **0.62** / 0.06 | 3.4 |
+| | 25 | 1 BBR | 0 | **70**, **86**, 111 | 8.2 to 10.3 | 0.02 / 0.01 | 0.4 |
+| | 25 | 8 BBR | 0 | 99, **94.9**, 99 | 24.1 | 0.02 / 0.08 | 3.0 |
+| Four, 1 thread each on 4 cores | 2 | 8 CUBIC | 0 | 99, 100, 100 | 1.9 | 0.18 / 0.03 | 2.4 |
+| | 2 | 64 CUBIC | 0 | 100, 100, 100 | 1.9 | 1.8 / 1.0 | 2.2 |
+| | 2 | 8 or 64 BBR | 0 | 100 in all six | 1.9 | 0.03 / 0.00 | 1.5 to 2.3 |
+| | 2 | 8 BBR | 20 | 100, 100, 98 | 1.9 | 9.6 / 12.8 | 1.6 |
+| One, 1 thread on 4 cores | 0.1 | 1 QUIC | 0 | 102, 102, 101 | 0.1 | | |
+| | 0.1 | 1 QUIC | 20 | 101, **69**, 102 | 0.1 | | |
+| | 1 | 1 QUIC | 0 | **78, 94**, 99 | 0.9 to 1.0 | | |
+
+Where `tbf` is far below the cap, one flow's hosts are the limit. With 64 flows and 20 ms the script's own delay line is, so
+those runs are left out. [Known issues](../docs/known-issues.md#tcp-is-faster-than-its-slice-or-than-the-thread-that-holds-it) has the
+causes of the misses. Real runs of 30 s, of 10 Gbps at 100 ms, with ECN, through the library or through relays above 1.3 Gbps are not measured.
+
+| case | target | measured |
+| --- | --- | --- |
+| UDP at 30 or 60% of a cap of 2 Gbps joins eight downloads: the emptiest second of twelve runs | 90% | 97%; `tbf` has 98% |
+| 100 kB on an idle cap, with one router and the allocator 30 ms away: the median of five, on a busy machine | as with no cap: 2.1 ms | 2.1 ms from 100 Mbps, and 74 ms at 10 Mbps |
+| `tidegate sim fuzz --family downloads --seeds 120`: 1 to 100 Gbps, up to 16 servers and 100 ms, with ECN and UDP | no seed under 95% of a shaper | **3**, all CUBIC at 100 ms on several servers: 60, 93 and 94% |
+
+### Faults on 0.4.0
+
+[The independent check](independent-check.md#the-check-of-040) has every run of real processes under faults,
+with what each found. It found two ways to exceed a cap, which were then fixed. It found no lost change and no wrong
+bill. Several runs missed the floor or held packets too long, most of them while their host was short of CPU.
+
+| run | figure | target | measured |
+| --- | --- | --- | --- |
+| 96 servers on separate machines, through partitions of zones and power cuts of one and all allocators: `5d0cd46a`, seed 881301 | Promises broken | none | none. The emptiest second had 95.3% |
+| | Acknowledged changes lost | none | none of 12,128 |
+| | Shortfall in the worst second, when a zone is cut off | 15% | 8.0%. It was **18%** for a cut in one direction, and **31%** as three zones met again |
+| `tidegate sim fuzz` on 1,000 new schedules, 840 of them `shapes`, with the policy of `9948a69a` | Schedules that miss the floor, huge trains aside | none | **one**, with a second of 89.5% |
+
+### A cap of 200 Gbps, run by run
+
+    scripts/bench-wire-story --headers-only
+    scripts/bench-wire-story --gbps 100
+
+One strict cap is offered 1.25 times as much, in packets of 1,500 bytes, through eight [wire servers](#wire-servers-run-by-run) of one core each.
+It moves from four servers to eight. Then one is killed, one freezes and wakes, the leader is killed, the cap is halved, and it moves to two. The hosts
+around the wires judge it by what comes out. At 200 Gbps they write and read only the headers, as they cannot copy that much.
+These are three runs of `2fc3c496`, with at most 0.6% stolen. Every promise held.
+
+| figure | target | 200 Gbps | again | 100 Gbps, every byte copied |
+| --- | --- | --- | --- | --- |
+| The fullest second | 101% | 99.86% | 99.85% | 99.84% |
+| The emptiest second, from 2 s after each event | 90% | 98.9% | 99.2% | 97.7% |
+| The emptiest second as traffic starts | | 86.2% | 94.8% | 92.3% |
+| The emptiest second as a server is lost | | 90.2% | 90.0% | 90.5% |
+| Back at 90% after the move to eight | 25 ms | **143 ms** | **37 ms** | **54 ms** |
+| Back at 90% after a server is lost | 200 ms | **739 ms** | **776 ms** | **704 ms** |
+| Shortfall before the cap is halved, faults included | | 2.1% | 1.5% | 1.8% |
+| Billed, of what came out | | 99.57% | 99.88% | 99.80% |
+
+The bill has a gap for the killed server, and lacks less than that server's last second.
+
+### 4 Tbps, run by run
+
+    tidegate lab rehearse --out out --workers 3 --region region/cluster.json --listen ADDRESS --allow-plain-http
+
+A [rehearsal](../docs/developers/rehearsal.md) polices packets that its servers **make in memory**, through a move, dead servers, a partition and
+the loss of the leader. These are three valid runs of `4cbc3535`, at 612 million packets a second on 52 separate machines. Each **broke the
+floor**, and kept the other promises. [The journal](rehearsal.md#4-tbps-again) says where the loss was.
+
+| figure | target | with 14% stolen | with 2.5% | with 2.6% |
+| --- | --- | --- | --- | --- |
+| The fullest second of a strict cap | 101% | 99.91% | 99.89% | 99.85% |
+| The emptiest second of a full cap | 90% | **79.7%** | **70.5%** | **83.9%** |
+| Shortfall, faults included | 0.3% | **1.84%** | **1.48%** | **1.64%** |
+| Added delay, p99 | 5 ms | **11.5 ms** | **5.2 ms** | **10.2 ms** |
+
+Release 0.2.0 kept every promise on other such machines, and fell short by 0.62%. On one machine, with 12 servers at 200 Gbps, `ece0142d` kept
+them all, and fell short by 0.40%.
+
+### The packet path on 0.4.0
+
+    ninja -C build packet_path_bench && build/bin/packet_path_bench
+
+This times the look-up and the policing of a packet on one core, without any socket, beside DPDK's `rte_hash` and
+`rte_meter`. The target is to be twice as fast. The figures are nanoseconds a packet, from two runs of `5c4402dd` on a
+busy machine. The journal has [the method](packet-path.md#speed), and
+[the cause of each miss](workers.md#what-still-misses).
+
+| traffic, among 1.5 million members | tidegate | DPDK | times as fast |
+| --- | --- | --- | --- |
+| IPv4, spread evenly | 28 to 30 | 63 to 65 | 2.1 to 2.3 |
+| IPv6, spread evenly | 34 to 43 | 63 to 76 | **1.8** |
+| Members that are prefixes | 48 to 53 | 114 to 137 | 2.4 to 2.6 |
+| IPv4 with ten times the members, the best case | 30 to 31 | 106 to 110 | 3.6 |
+| The median of all 16 cases | | | 1.9 to 2.0 |
+
+With full caps (`ipv4-overloaded`), three runs of `228e9160` on a busier machine were **1.7**, 2.0 and 2.0 times as fast.
+Sampling for [top talkers](../docs/explain.md#top-talkers)
+adds 2.1 ns a packet (`talker_bench`). A whole server spends far more in the kernel than in these steps: see
+[attached servers](#attached-servers-from-040-on).
+
+`build/bin/workers_bench 1 8 16 uniform thin-slices` times the library on several cores, in millions of packets a
+second. This is one run of `114e6b87`, on 18 cores that had no other work.
+
+| traffic | 1 worker | 8 workers | 16 workers |
+| --- | --- | --- | --- |
+| Spread evenly; the targets are 7 and 13 times one worker | 27.7 | 199, or 7.2 times | 373, or 13.5 times |
+| In small slices that have room; the target is 6 times on 8 | 10.1 | 74, or 7.3 times | 123 |
+
+### Kinds of member on 0.4.0
+
+    ninja -C build scopes_bench && build/bin/scopes_bench
+
+Each [form of member](../docs/configuration.md#which-member-wins) that a region uses makes every packet's look-up slower. This
+times the look-up of both ends of a packet, among 30,000 groups with 1.5 million scattered addresses. It gives the range
+of three runs on a busy machine, each the best of nine rounds.
+
+| the region has | ns a packet |
+| --- | --- |
+| Only plain IPv4 members | 19 to 24 |
+| Only plain IPv6 members | 27 to 28 |
+| IPv4, and a default group | 39 to 42 |
+| IPv4, with an eighth of the packets exempt | 27 to 33 |
+| IPv4, with 100 groups on networks | 31 to 34 |
+| IPv4, with a network for each group | 45 to 46 |
+| IPv6, with a network for each group | 111 to 126 |
+
+### Attached servers from 0.4.0 on
+
+    sudo scripts/bench-attached
+
+This sends 280,000 packets a second of mixed sizes through an [attached router](../docs/attaching.md) over veth, spread unevenly
+over 30,000 groups and 1.5 million members. Full caps are offered 125%. It counts all CPU time of the router's kernel
+threads and of the daemon. The figures are nanoseconds for each forwarded packet, from three runs of `5d0cd46a` on three
+cores of a busy machine.
+
+| traffic | plain forwarding | policed at tcx | policed at [XDP](../docs/xdp.md) | packets that go to the daemon |
+| --- | --- | --- | --- | --- |
+| A quarter on one full cap of 160 Mbps | 2,082 (2,589) | 3,456 (4,357) | 1,618 (1,650) | 0% |
+| The same in IPv6 | 2,088 (2,151) | 3,734 (4,571) | 1,620 (1,685) | 0% |
+| No cap full | 2,310 (2,349) | 3,303 (3,918) | 1,353 (1,681) | 0% |
+| All in one group with room | 2,023 (2,078) | 2,813 (2,960) | 1,081 (1,185) | 0% |
+| All in one full cap | 2,076 (2,295) | 3,597 (3,614) | 1,539 (1,744) | 0% |
+
+With a quarter of the traffic on 14 full caps of 11 Mbps, no packet went to the daemon, and tcx took **2.3 (3.1)** times the
+CPU of plain forwarding. The target is 1.8. Those are three runs near `228e9160` with `"standby": false`, on a busier
+machine. The traffic is UDP: [small full caps with TCP](one-policer.md) still send every packet to the daemon.
+
+With the first row's traffic, a relay takes 9,094 ns (11,818), plain forwarding with nftables' `limit` 3,182 (3,325),
+and with HTB 5,613 (6,254). Those three ran at lower rates.
+
+| ratio, with the first row's traffic | target | measured |
+| --- | --- | --- |
+| tcx ÷ plain forwarding | 1.35 at most | **1.66 (1.68)** |
+| The same with NAT | 1.2 at most | **1.47 (1.63)** |
+| What nftables' `limit` adds ÷ what tcx adds | 2 | **0.90 (0.34)** |
+| What HTB adds ÷ what tcx adds | 3.5 | **2.57 (2.07)** |
+| A relay ÷ tcx | 4 | **2.42 (2.09)** |
+| A relay ÷ XDP | 10 | **5.51 (4.95)** |
+
+Those figures are from before [ports](ports.md), which change them little. At 200,000 packets a second on a
+busier machine, with no cap full, tcx ÷ plain forwarding was **1.77 (1.87)**, and 1.98 (2.30) for release 0.5.0.
+
+The first target leaves about 690 ns. The kernel's hooks and the barrier take 390 of those even with programs that do
+nothing, and the daemon's tenth of a core is worth 400 at this rate. [The journal](kernel-speed.md) accounts
+for the rest.
+
+In three runs of `a8ccc142` on an idle machine, four cores carried **3.33 (3.26)** times as much as one, by the kernel's
+time for each packet. On one full cap they carried 3.83 (**3.38**) times as much. The target is 3.5. In one of those
+runs the whole full cap went to the daemon, and tcx then took 4.8 times the CPU of plain forwarding.
+
+On the peak workload at true rates, only 1% of packets should go to the daemon. In a simulation with a thirtieth of its
+traffic, **3.7 and 8.2%** did, on seeds 90217 and 90218. They came from the run's first 250 ms, thin flows on full caps,
+and flows at the edge of their slices.
+
+    tidegate lab generate p --seed SEED --seconds 4 --groups 1500 --rate 125Gbps --cap-scale 1000
+    tidegate sim run p --out out --workers 1
+
+### Restarts of an attached server
+
+    sudo python3 tests/network/time_restart.py build/bin/tidegate 30000
+
+This kills, stops and replaces an attached server with 30,000 groups under traffic, and gives the longest time without a
+packet. These are the median and the worst of five runs each, on three cores of a busy virtual machine.
+
+| how | a cap with room: target 20 ms | a full cap: target 200 ms |
+| --- | --- | --- |
+| The daemon is killed, and [its standby](../docs/attaching.md#the-standby) takes over | 16 ms (**31**) | 32 ms (52) |
+| It is stopped by a signal | 16 ms (17) | 27 ms (28) |
+| [A reload](../docs/attaching.md#restart-and-upgrade), with the stalls of the new process's start, on a full machine | **196 ms (230)** | 200 ms (**235**) |
+| A stop, and only then a start, on `5d0cd46a` | | **1.6 s (1.7)** |
+| A crash without a standby, and then a start, on `2499d60b` | | **3.0 s (3.8)** |
+
+### Wire servers, run by run
+
+    scripts/bench-wire --seconds 2 --headers-only --threads N [--gbps 42]
+
+This sends packets of 354 bytes on average both ways through a [wire server](../docs/wire.md) that is a `memif` client, among 30,000 groups and 1.5
+million members. A quarter are on ten caps that are offered up to 1.5 times as much. The hosts write and read only the headers, which is all that the
+wire touches. The figures are millions of packets taken in a second, in three runs of `2fc3c496` with at most 0.2% stolen.
+
+| threads | tidegate | with room in every cap | DPDK's bare forwarding | `rte_sched`, which shares no cap | bare, on tidegate's ports |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 8.2, 9.7, 9.2 | 12.4, 11.1, 10.8 | 7.6, 9.2, 7.1 | 1.9, 2.3, 1.7 | 30.9, 35.1, 31.7 |
+| 4 | 34.3, 34.4, 27.1 | 44.3, 42.6, 35.7 | | | |
+| 8 | 57.4, 51.1, 47.0 | 76.3, 66.5, 61.6 | | | |
+
+| measure | target | measured |
+| --- | --- | --- |
+| Four cores, each way, offered all that they take | 42 Gbps | 48.6, 48.8, **38.4** |
+| The same, offered 42 by hosts that make up for no stall over 1 ms | 42 Gbps | **40.4**, **41.5**, **39.3** |
+| One core ÷ DPDK's bare forwarding | 0.7 | 1.06 to 1.30 |
+| One core ÷ `rte_sched` | 2 | 4.2 to 5.5 |
+| Eight cores ÷ one | 7 | 7.0, **5.3**, **5.1** |
+| The seconds of a full cap | 90 to 101% | 91.3 to 99.8%, but **52.9%** in one run of eight threads, which is not traced |
+
+DPDK's driver copies each frame twice, and a client of tidegate's copies nothing. The last column is therefore the limit of one core, and policing takes about
+80 ns on top of its 30. Groups with room lost 0.01% at most. In an [earlier build](memif.md), beside hosts that copied every byte, four cores took
+33 to 40 Gbps each way, and 10 to 18 in the role `server`.
+
+### A full machine before encryption
+
+    scripts/bench guard --against OLD/build/bin/tidegate --seed 56101
+
+[This](../bench/README.md#a-full-machine) offers a whole region on one machine more than its cores can carry. Each cell is
+one run of 5 s, and reads *0.6.0 / `c80b8e6f`*, an earlier build of that release. The targets are 90% of the best rate, no
+lost lease, no loss for groups with room, and a whole region 1 s after the load.
+
+| of the load that fills the machine | Mbps forwarded | shortfall, % | of groups with room, % | leases lost |
+| --- | --- | --- | --- | --- |
+| 512 servers: 50% | 1,027 / 1,027 | 0.39 / 0.39 | 0.05 / 0.04 | 0 / 0 |
+| 100% | 1,994 / 1,987 | 0.34 / 0.68 | 0.01 / 0.29 | 0 / 0 |
+| 150% | 2,931 / 2,890 | 1.8 / 3.1 | **0.75** / 1.1 | 0 / 0 |
+| 200% | 3,689 / 3,296 | 7.1 / 17 | **7.7** / 15 | 0 / 24 |
+| 300% | 3,873 / 2,923 | 34 / 50 | **31** / 46 | **28** / 639 |
+| 50%, and a tenth of the servers get a quarter of their CPU | 941 / 939 | 8.4 / 8.6 | **11** / 11 | **57** / 69 |
+| 96 servers with small full caps: 50% | 2,021 / 2,021 | 0.16 / 0.18 | 0.00 / 0.00 | 0 / 0 |
+| 100% | 4,081 / 4,069 | 0.47 / 0.57 | 0.00 / 0.03 | 0 / 0 |
+| 150% | 6,038 / 5,781 | 2.5 / 4.8 | **0.48** / 2.8 | 0 / 0 |
+| 200% | 6,535 / 5,079 | 20 / 37 | **5.9** / 32 | 0 / 0 |
+| 300% | **5,817** / 5,846 | 51 / 51 | **29** / 58 | 0 / 0 |
+| 50%, with such starved servers | 1,933 / 1,925 | 4.3 / 4.6 | **9.8** / 10 | **4** / 23 |
+
+At 300%, the first region forwards its best rate, and the second **89%** of it. From one second after that load falls to
+50%, their worst seconds fall short by 0.28 / 0.61% and 0.47 / 12%. Those runs had no encryption. In one with it, the first region forwarded
+only **81%** of its best at 300%, and lost **230** leases. The second forwarded 97%.
+
+In one more run of each build, on seed 561, a flood of 2.2 million packets a second on 64 servers fell short by
+3.2 / 20%, and its groups with room by **3.1** / 15%. [The move on 700 servers](no-cliff.md#method) fell short
+by 1.6 / 2.2%, and lost **1** / 6 leases.
+
+### Larger regions from 0.4.0 on
+
+**With 1,000 servers, the strict cap holds, but the floor does not.** These are single runs at 4 Gbps with 300,000
+groups, on separate machines, from before encryption and [outlines](#the-loss-of-a-zone-with-and-without-outlines). Their hypervisors took up to 55% of a
+host's cores, so only two of the three allocators were fit to own shards.
+[The journal](shards-on-separate-machines.md#with-one-datagram-for-all-threads) has every run.
+
+| figure | target | 600,000 members: `8528e655`, seed 881103 | 15 million members and 1,920 writes a second: `5d0cd46a`, seed 881104 |
+| --- | --- | --- | --- |
+| Shortfall | 0.25% | **1.1%**, and 1.8% in a run that was invalid | **2.1%** |
+| Added delay of smooth caps, p99 | 10 ms | **76 ms** | **143 ms**, with the faults below |
+| The emptiest second of a full cap | 95% | **48%** | **40%** |
+| The busiest thread of any allocator | 0.5 cores | no slice thread was over 0.5 | **0.6** |
+| Shortfall in the worst second, when a zone is cut off | 2.5% | | **40%** |
+| Until that zone's servers are ready again | 5 s | | 1.2 s |
+| Until all have leases, after every allocator pauses for 0.5 s | 2 s | | 0.7 s |
+
+Each allocator's network carried 45,000 to 79,000 datagrams a second, which was its limit, so tokens took tens of
+milliseconds. The worst hit were small full caps that were spread over hundreds of servers.
+
+    tidegate lab generate s --servers 1000 --groups 10000 --members 20000 --seconds 3 --seed 990101
+    tidegate sim run s --out out --delay-ms 1 --jitter-ms 0.2 --slice-threads 8 --allocator-costs --allocator-messages 65000
+
+That simulates such a network on steady hosts, with all traffic starting at once. It falls short by **1.39%**, and by 0.36% in its
+last second. The emptiest second has **70%**, and smooth caps wait **176 ms** at p99. A simulated region of 4,000 servers
+[missed the floor](concentrators.md#4000-servers) too, and none has been run on this release.
+
+On one machine, 1,000 real servers [fill its 32 cores](thousand-servers.md). These are three runs, on seeds
+771101 to 771103. The floor held in only one.
+
+    tidegate lab generate s --servers 1000 --groups 10000 --rate 2Gbps --case move --seconds 15
+
+| figure | target | measured |
+| --- | --- | --- |
+| Shortfall | 0.5% | **4.6% (6.8)** |
+| Added delay of smooth caps, p99 | 20 ms | **217 ms (229)** |
+| Leases lost | 0 | **31 (423)** |
+
+### The loss of a zone, with and without outlines
+
+    tidegate lab generate z --servers 1000 --groups 10000 --members 20000 --case zone-failure --seconds 5 --seed SEED
+    tidegate sim run z --out out --delay-ms 1 --jitter-ms 0.2      # or: tidegate lab run z --out out
+
+A third of the servers and one of three allocators fall silent in the middle of a second, and their flows move 50 ms
+later. The figures are the shortfall of `89c5e122`, with that of `81eef045`, which has no
+[outlines](../docs/developers/slices.md#a-new-owner), after the slash. The simulated rows are the medians of seeds 564101 to
+564103, with the worst in brackets. The real ones give both of two runs, in which the host took at most 0.5% of the CPU.
+
+| region | that second; target 2.5% | the next; target 0.5% |
+| --- | --- | --- |
+| 96 simulated servers | 1.4 (2.1) / 2.9 (6.4) | 0.09 (0.11) / 0.93 (2.2) |
+| 1,000 simulated servers | 1.6 (2.5) / 7.3 (7.8) | 0.12 (0.13) / 1.5 (1.5) |
+| 96 real servers, 30,000 groups and 60,000 members, for 6 s; seeds 564202 and 564203 | **3.5, 3.4** / 6.4, 5.9 | 0.23, 0.18 / 3.0, 2.9 |
+| 500 real servers, 15,000 groups, 75,000 members and 2.2 Gbps, for 11 s; seeds 564302 and 564303 | **7.3, 6.4** / 9.6, 11.5 | **2.2, 2.1** / 2.7, 4.6 |
+
+What is left grows with the traffic of the dead allocator's full caps, whose pools stay closed for 200 ms. The scenarios
+of the third row lose **3.9 and 2.9%** in the simulator too. No strict cap was exceeded.
+
+In the last row the zone starts again 3 s later. Those whole runs fell short by **3.8 and
+5.6%** / 5.0 and 7.3%, against a target of 2.5%, and all **missed the floor**. Their worst seconds, of 13 and 27%, came as
+168 processes started on the one machine.
+
+An allocator that dies alone costs **0.74%** of that second, against a target of 0.3%, in one simulated run of 96 servers.
+Its full caps stand still for the 75 ms in which the others [wait for it](outlines.md#an-allocators-death-alone).
+
+### Small full caps from 0.4.0 on
+
+A small cap that is full on several servers asks its owner for nearly every packet, so such caps are what loads the
+allocators. In these runs the caps are of 1 to 5 Mbps, and three in ten have random packets on eight servers. All start
+at once, on three allocators.
+
+| figure | target | 2,000 caps on 16 servers: `bbc37edf`, seeds 562201 to 562203 | the same on 0.3.0 | 10,000 caps among a million, on 96 servers and separate machines: two runs of `c076d366`, nearly, on seed 990402 |
+| --- | --- | --- | --- | --- |
+| The emptiest second of a full cap | 90% | 94.8% (93.6) | 37% (7) | **13 and 9%** |
+| Shortfall | 0.5% | **0.51% (0.64)** | 4.6% (5.2) | **5.1 and 3.3%** |
+| Added delay of smooth caps, p99 | | 19 to 20 ms | 254 to 270 ms | 213 and 139 ms |
+| Asks a second | | 241,000 | 471,000 to 501,000 | |
+
+In those two runs, the servers' hosts lost a median of 13 and 10% of their time, and the worst 57 and 55%. The allocators' hosts
+lost 1 to 5%, and then 5 to 31%. The first run held 4 packets for over 300 ms. Simulated, 1,000 such caps lose 0.65% on
+steady hosts, and 0.97% with [stalls of up to 50 ms](concentrators.md#stalls-in-the-simulator).
+
+Floods of 3 to 25 times their caps should cost other customers nothing. These are
+[single runs](prompt-tokens.md#floods) of `ece0142d`, on 96 servers:
+
+| customers flooded at once | the emptiest second of two others' full caps; target 90% | loss of groups under their caps; target 0.01% |
+| --- | --- | --- |
+| 400 | 97% | 0 |
+| 700 | 92% | 0.008% |
+| 1,000, which fills the machine, so the run is invalid | **17%**, and 5 to 85% in three more runs | **3.2%** |
+| The same on `bbc37edf` | **55%**, where 0.3.0 had 2% | **1.3%**, where 0.3.0 lost 28% |
+
+Two benchmarks time the allocators alone ([method](../bench/README.md#the-allocators)):
+
+| figure | target | measured |
+| --- | --- | --- |
+| `scripts/bench owner`: the time for an ask, at 29 to a datagram, on a busy machine | 4 times the least possible | 2.6 µs (3.4), or **18 to 21** times. It goes on [cache misses](cheap-asks.md#with-24-shards) |
+| `scripts/bench shards`: the most asks a second that keep the floor, on 8 threads (`cb8034df`) | 6 times one thread's | 3.6 million (3.0), or **4.8 (4.7)** times. The benchmark's servers were nearly full too |
+| The same on 6 allocators of one thread, in one run | 1.8 times that of 3 | **1.74** times |
+
+### Sizing on 0.4.0
+
+| region | an allocator's memory | a server's memory |
+| --- | --- | --- |
+| Six servers and few groups, after 47 minutes of faults and over 200,000 changes | 181 MB | 45 MB |
+| The reference region, in a run of 16 s | 153 MB | 65 MB |
+| 1,000 servers, 300,000 groups and 15 million members | 875 MB | 183 MB |
+
+[The peak](#the-peak-on-040) has the allocators' CPU and the control traffic, [the most groups](#the-most-groups-on-040) has the memory
+of a full region, and an attached server needs [kernel memory](../docs/attaching.md#what-it-needs) too.
+
+- A server also needs [cores for its packets](../docs/network.md#packet-rate).
+- During an import, every node holds its groups twice. At the switch, an allocator briefly copies those that changed.
+- A starting server loads the whole table from an allocator, so a cold start sends that N times. A change of the roster
+  sends only the servers that it touches.
+- An allocator's disk holds [its log and snapshot](../docs/developers/storage.md#files), and 100 days of usage. A server's holds up to
+  2 GiB of detail for `explain`.
+
+### Commands from 0.4.0 on
+
+These are wall times from start to exit, in three runs of `5c4402dd`. Eight servers and three allocators shared two
+cores of a busy machine, with no traffic and the reference region's 30,000 groups. `bench/admin_bench.cpp` times more
+commands, at any size.
+
+| command | time |
+| --- | --- |
+| `status` | 19 ms (20) |
+| `group set --wait`, for which the promise is 2 s | 120 ms (126) |
+| `explain` | 0.18 s (0.18) |
+| `usage --csv`, of one interval | 0.49 s (0.51) |
+| `export` | 0.32 s (0.34) |
+| `backup`, of 9.7 MB | 0.10 s (0.11) |
+| `import --wait`, into an empty region | 6.5 s (6.5) |
+
+With three allocators and two servers on two cores, and no traffic, a boost or a suspension is saved in 3 to 5 ms, among
+30,000 groups and among 1.2 million. A boost's end binds about 100 ms after its time. One client adds 355 to 396 single
+addresses a second to a group of 2,000, and 221 to 267 to one of 190,000.
+
+In such a region, with a [quota](../docs/quotas.md) on each of 30,000 or 1.2 million groups, the lower cap is saved 0.5 to 1.3 s after the last byte, and
+the last of 5,000 at once after 1.4 s. A top-up takes 4 to 5 ms. [A customer's call](../docs/customer-tokens.md) takes about 3 ms more than the operator's.
+
+### The most groups on 0.4.0
+
+    scripts/bench-size --servers 3
+
+This fills a region with 1,200,000 groups and 15 million members, while [two other customers](#the-largest-calls-on-040) offer
+twice their caps. Three servers, three allocators and the traffic shared four cores of a busy machine. Where a cell has
+two figures, the first is from just before `abca9694`, and the second from `28bdb0f3` on a busier machine.
+
+| step | time | the emptiest second of those two customers |
+| --- | --- | --- |
+| Import into an empty region | 60 and 113 s | 94.2 and 93.6% |
+| Import new caps for all | 66 and 123 s | 97.5 and 96.2% |
+| Restore | 71 and 101 s | 98.2 and 94.7% |
+| Export | 4.0 and 4.8 s | 97.2 and 99.0% |
+| Backup | 0.6 and 0.9 s | 99.5 and 99.0% |
+| 2,000 changes of caps a second, for 10 s | both runs kept up | 99.2 and 97.8% |
+| One more group is refused | 46 and 14 ms | 99.0 and 98.9% |
+| A server restarts | 4.5 s | 99.1% |
+| An allocator restarts | 4.3 s, or 5.7 s on an empty disk | 99.2% |
+| An allocator is killed, and the others take its shards | | 99.3% |
+| All nodes start cold | 8.2 s | traffic stops |
+
+No lease was lost but in the cold start. In the second run, the allocator that took the restore stalled for about 0.3 s
+at its end, and the others took its shards. The times are
+[far above the hardware's limits](million-groups.md#the-limits-of-the-hardware).
+
+| private memory, with traffic in two groups | 300,000 groups | 1,200,000 groups |
+| --- | --- | --- |
+| A server with one thread | 153 MB | 233 MB |
+| A server with two workers | not measured | 389 MB |
+| An allocator after the first import | 744 MB | 1.5 GB, and 2.3 GB after two more |
+
+A server's counters add about 0.6 kB for each group that has had packets there, and half that again for each further
+worker. An allocator's [record of changes](server-memory.md#allocators) adds about 110 MB over its first
+200,000 changes.
+
+### The largest calls on 0.4.0
+
+    scripts/bench-limits --servers 3 --groups 30000
+
+This makes the largest calls that the [limits](../docs/limits.md) allow, while two other customers offer twice their caps. One
+has thin traffic that needs tokens, and the other has dense traffic and slices. The table gives each one's emptiest
+second, which should be 98% or more. It is one run of `5c4402dd`, in which all six nodes, the traffic and the callers
+shared two cores of a busy machine.
+
+| call | thin | dense | time |
+| --- | --- | --- | --- |
+| None | 99.6% | 99.5% | |
+| Import 30,000 groups of 50 members | 98.7% | 98.8% | 3.5 s |
+| `PUT` 200,000 scattered IPv6 prefixes | 99.1% | 99.2% | 0.9 s |
+| Replace them | **97.8%** | **96.9%** | 1.1 s |
+| 24 such `PUT`s at once, of which two were saved and the rest got 429 or 503 | **95.7%** | **93.2%** | 5.5 s |
+| 600 readers of that group | **95.5%** | **96.7%** | 6.2 s |
+| Delete it | **96.7%** | **97.1%** | 0.5 s |
+| Import 100,000 ceilings | **96.4%** | **97.9%** | 4.6 s |
+| Restore a backup | 98.2% | 98.8% | 7.2 s |
+| A server with an empty disk loads the table | 98.8% | 99.1% | 1.5 s |
+
+No call cost a lease, or held an allocator's event loop for over 8 ms.
+
+A server needs about 0.15 s of a core, within a second, to follow the largest `PUT`. Otherwise it is without a lease
+until it has caught up. Servers that share a machine need that
+[all at once](bugs/large-write-starves-shared-cores.md). Past about 700 MB, a server's table takes over 2 s
+to grow for such a `PUT`.
+
+### Rates and events on 0.4.0
+
+    scripts/bench-watch --groups 1200000
+
+Three servers, three allocators, the sender and a Python reader shared three cores of a busy machine, and 30,000 groups
+had traffic. Each column is one run of `5f98ac1`.
+
+| | target | among 30,000 groups | among 1,200,000 |
+| --- | --- | --- | --- |
+| Listing all 30,000 rates from one allocator | 2 s | 0.35 s (0.36) | 0.48 s (0.53) |
+| The same, with each page from another allocator | 2 s | 0.43 s (0.46) | 0.47 s (0.49) |
+| `provider_drops` events during 32 listings, 16 at a time | 0 | 0 | 0 |
+| From a write's start to its event at a waiting reader | | 5 ms | 29 ms |
+| The same for the last of 500 readers | | 311 ms | 377 ms |
+| Reading the events of one server's stall | | 8,846 in 0.11 s | 20,941 in 0.12 s |
+| A write at rest | | 3.3 ms (9) | 3.6 ms (59) |
+| A write while those events are being saved | | 3.9 ms (32) | 3.7 ms (756) |
+
+`build/bin/rates_bench 96 30000 4 100` gives the cost in larger fleets, from made-up records and with no network, in
+three runs. The leader does the work of the last column every second, to find the caps that are full.
+
+| servers | busy groups | servers for each cap | caps with drops | CPU of one listing: allocator, each server | its bytes | CPU for events: leader, each server |
+| --- | --- | --- | --- | --- | --- | --- |
+| 96 | 30,000 | 4 | 100 | 82 ms (86), 0.6 ms | 1.3 MB | 1 ms, 0.4 ms (0.6) |
+| 96 | 30,000 | 96 | 10,000 | 280 ms (393), 8 ms (10) | 17 MB | 106 ms (115), 10 ms |
+| 1,000 | 1,200,000 | 2 | 100 | 2.4 s (2.8), 1.6 ms | 33 MB | 14 ms (17), 1 ms |
+
+### Upgrading from 0.3.0
+
+[The changelog's upgrade](../CHANGELOG.md) was followed once, to `971062a4`, on two servers and three allocators with
+3,000 groups, under traffic. Capped traffic stopped for 1.6 s. No second exceeded 100.2% of a cap, and the bills matched
+the packets to the byte.

@@ -27,7 +27,7 @@ Adding a member over a default is one insertion. But one change can move an addr
 
 ## Figures
 
-[Performance](../docs/performance.md#kinds-of-member) has the look-up with each feature. Looking up the stems of a batch together took IPv6 on networks from about 160 to 120 ns.
+[Performance](past-figures.md#kinds-of-member-on-040) has the look-up with each feature. Looking up the stems of a batch together took IPv6 on networks from about 160 to 120 ns.
 
 A region that uses none of this runs the same passes, and seven more instructions a packet to read the network. Parsing and looking up took, as the median of five alternate runs on a busy machine, with the worst in brackets:
 

@@ -3,7 +3,7 @@
 **The problem.** [The queue at the lane](fast-tcp.md) left TCP 93% of a cap of 10 Gbps, on one thread. UDP beside it halved
 the cap. No test had a sender that backs off, so nothing was known of long paths or larger caps.
 
-[The manual](../docs/performance.md#on-large-caps) has the final figures. Those here are single runs on four cores of a busy
+[The page of past figures](past-figures.md#tcp-on-large-caps-before-060) has the final figures. Those here are single runs on four cores of a busy
 machine, or from the simulator.
 
 ## A simulated sender

@@ -48,7 +48,7 @@ So there is one line, and a short packet joins it right behind its own flow's la
 These runs came before the slices lost their margin, and before the last two remedies. What each remedy gains by itself was not measured.
 With four counters, a flood on another server has also left 14 Mbps: which division the flows settled on was chance.
 
-[The manual](../docs/performance.md#tcp) has the figures with all the remedies. On crowded cores, the same rules for TCP once gave 84 Mbps beside an upload, 89 at a round trip of 40 ms, and 878 to eight BBR flows.
+[The page of past figures](past-figures.md#tcp-on-small-caps-on-050) has the figures with all the remedies. On crowded cores, the same rules for TCP once gave 84 Mbps beside an upload, 89 at a round trip of 40 ms, and 878 to eight BBR flows.
 
 ## Open
 
@@ -57,7 +57,7 @@ With four counters, a flood on another server has also left 14 Mbps: which divis
 
 ## The last runs of 0.4.0
 
-[The manual](../docs/performance.md#tcp) has one run of each case on `114e6b87`. Four figures are worse than on `c1e6a28e`, and the cause is not traced. Both machines were busy, and the seeds differ.
+[The page of past figures](past-figures.md#tcp-on-small-caps-on-050) has one run of each case on `114e6b87`. Four figures are worse than on `c1e6a28e`, and the cause is not traced. Both machines were busy, and the seeds differ.
 
 | | `c1e6a28e` | `114e6b87`, seeds 504712 and 1977 |
 | --- | --- | --- |
