@@ -30,11 +30,13 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [fast-tcp](fast-tcp.md): On large caps TCP waits in front of an open lane, which beat early drops and the control thread's queue.
 - [one-policer](one-policer.md): One integer function ranks packets everywhere, and a strained server drops for small full caps and floods where it reads them.
 - [tcp-at-true-rates](tcp-at-true-rates.md): A simulated sender that backs off, room for UDP above TCP, and what the copy through a TAP costs.
+- [slow-start](slow-start.md): A server reports a wish for TCP's slow start, which needs the cap before its mean rate does.
 - [shards](shards.md): Several owners, packets between two of them, and how 24 shards came to cost what three do.
 - [shard-threads](shard-threads.md): Shards run on as few of an allocator's threads as their work allows, and why not on more. **Partly superseded** by [joint-datagrams](joint-datagrams.md).
 - [joint-datagrams](joint-datagrams.md): All of an allocator's threads share one datagram with each server, and where the bytes go.
 - [shards-return](shards-return.md): Shards return to an allocator within seconds under any load, and a new owner does not wait for a lossy path.
 - [shard-ballots](shard-ballots.md): Each shard has its own ballot, and how the shards are spread over the allocators.
+- [moving-shards](moving-shards.md): When a shard may move to even out the load, and what a move costs its caps.
 - [concentrators](concentrators.md): Servers that packed their neighbours' datagrams, why they were removed, and runs of 1,000 and 4,000 servers.
 - [frame-gap](frame-gap.md): A large region sends news quickly, unless CPU or the network is short, and why loss once kept a full network full.
 - [lag](lag.md): How long a full cap's queues are. **Superseded** by [core](core.md).
@@ -78,6 +80,9 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [heavy-changes](heavy-changes.md): Large changes are prepared off the event loops.
 - [million-groups](million-groups.md): What stood in the way of 1.2 million groups, and what grew with their number.
 - [ceilings](ceilings.md): How caps on single members, mapped addresses and serials are kept.
+- [plans](plans.md): A group's plan is kept apart from its boosts and suspensions, and the limits in force follow from both.
+- [quotas](quotas.md): Where the count of a quota lives, and how it binds within 3 s and never early.
+- [customer-tokens](customer-tokens.md): A token that reads one customer, and shows nothing of the others.
 - [admin-api](admin-api.md): The API and the operator's commands.
 - [transport](transport.md): Which control messages are datagrams and which use TCP; the loopback cluster.
 - [keys](keys.md): A secret for each pair of nodes with no handshake, and what a stolen server can still say.
@@ -115,6 +120,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [final-events](final-events.md): A cap's events come from recorded seconds alone, up to a mark in the log.
 - [foreign-usage](foreign-usage.md): Why the operator decides on usage that a server recorded in another region.
 - [telemetry](telemetry.md): Where usage is kept, and how bills stay exact through faults.
+- [usage-in-backups](usage-in-backups.md): How a backup carries usage, and a restore counts no byte twice.
 - [top-talkers](top-talkers.md): The busiest addresses are found by sampling, at a rate for each cap.
 
 ## Tools that check the promises
@@ -123,6 +129,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [source-size](source-size.md): A search for dead and repeated code found almost none, and what makes the source longer than 0.5.0's.
 - [simulator](simulator.md): Whole regions run from a seed, with faults. **Partly superseded** by [core](core.md).
 - [load-schedules](load-schedules.md): A second family of simulated schedules, for hard traffic.
+- [simulated-bills](simulated-bills.md): The simulator compares bills with the packets.
 - [lab](lab.md): Real processes are judged by their packets alone.
 - [taps](taps.md): How the lab judges a region on separate hosts. **Partly superseded** by [core](core.md).
 - [rehearsal](rehearsal.md): How a region is judged at 600 million packets a second.
@@ -143,4 +150,4 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [checks-networks-and-keys](checks-networks-and-keys.md): An independent check of two networks, outage policies, keys and the upgrade from 0.5.0.
 - [guards-checked](guards-checked.md): Fuzzers, sanitizers and limits before 0.3.0.
 - [baseline](baseline.md): Early commits against the first working version. **Superseded** by [the current figures](../docs/performance.md).
-- [past-figures](past-figures.md): The figures of release 0.1.0. **Superseded** by [the current figures](../docs/performance.md).
+- [past-figures](past-figures.md): The figures of earlier releases, and the long tables behind the manual. **Superseded** by [the current figures](../docs/performance.md).
