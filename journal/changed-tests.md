@@ -701,3 +701,12 @@ Only their author has read these.
 | --- | --- | --- |
 | `CustomerTest.ItExpiresDiesWithItsGroup*` | It reads the first group's serial with the operator's token. The assertions stand | A customer now sees its own serial as 0. Any other would still show |
 | `Quotas.KnownIssueAGroupThatAnImportBringsBack*` | It is an ordinary test, with more cases | It passes |
+
+## For the oldest level
+
+| test | what has changed | why |
+| --- | --- | --- |
+| Every fifth random seed | It plays level 2, not 1 | [No region runs at level 1](levels.md#the-oldest-level) |
+| `OtherVersion.*`, `TransportTest.RefusesFramesOfAnotherVersion*`, `WithoutTcp.OnlyShortAnswersDoAtTheFirstLevel`, `ColdStartTest.NoDateMovesBeforeLevelTwo*`, and `Reserves.*` at level 1 | They are deleted | So is what they tested. `FrameTest.RefusesEveryFlippedBit*` covers another version |
+| `SessionStory.TheAloneRateRisesOnlyWithANewSession` | It is `*OnlyOnceTheOwnerHasTheRoster` | It ran at level 1. From level 2, an owner that follows the roster tells its servers. The rate must still not rise before |
+| `OldSplit.AnImportWithAllItsStepsRaisesNoDoubt` | It expects one more version | The level rises by itself. A fork would leap |

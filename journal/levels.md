@@ -25,3 +25,28 @@ The second checker rolled regions of four and of three servers between the two b
 Level 2 is compared by number in 28 files, so nobody can list what waits for it without reading them all. Level 3's gates are named constants in one header, which only their users include. A struct of flags in `Region` was weighed: every new gate would then rebuild nearly the whole tree.
 
 Four changes needed a gate. Most new fields needed none, because 0.5.0 skips them and goes on as before. That spared a second code path for each, above all the old way of guessing events.
+
+## The oldest level
+
+**Problem.** Levels only accumulated. Level 2 had 33 gates, most of which chose what to send to a running 0.4.0. But files of level 1 must still open, and a region that starts on them must not be taken for one that an earlier release still runs. Both stamp their messages with level 1, and so does every node that has yet to learn its region's level.
+
+**Choice.** Only an allocator that has caught up and has a leader knows the level for sure, and it already says so, in `Envelope.led`. This release leaves that out at level 1. So `led` at level 1 can come only from an earlier release, and whoever hears it stops. An allocator that has caught up at level 1 also stops for any heartbeat or presence of an earlier release, which covers a region of one allocator. Five seconds without one, and the leader raises the level to 2. It needs no new field, and the region forwards and takes writes meanwhile.
+
+| option | why not |
+| --- | --- |
+| Always stamp level 2 | One upgraded allocator would make every node of 0.4.0 exit as too old |
+| Stop at any message of level 1 | A restarting allocator of 0.5.0 sends those at level 2 too |
+| Raise the level at once | The first allocator of a mistaken rolling upgrade could end the way back |
+| Leave the rise to `upgrade finish` | A region could stay for months in a state that the simulator does not play, and a returning old server would stop its allocators |
+| Serve nothing before the rise | Five more seconds without traffic, for no gain |
+| Refuse files of level 1 | Every release's data must open |
+
+A node that knows of level 2 ignores `led` at level 1. Otherwise one allocator of 0.5.0 that slept through `finish --skip-silent` could stop all the others.
+
+**Kept, against the first plan.** `ImportDoubts` looked like help for a running 0.4.0. It is about the replay of a stored log, and without it a whole restart could drop acknowledged writes in silence. Its checks of bills run only at level 1, and at the monitor's pace, so a region with such doubts does not rise by itself.
+
+**Deleted.** The gates that only chose what to send, and the naming of nodes with another control format, which only 0.3.0 and earlier have. Such a node is refused like any stranger. No message field turned out to be read but never written by 0.5.0. Commit `7a1c2e54` has the list of what level 2 changed, in `docs/developers/levels.md`.
+
+**A wrong guess** was that a gate says only which level it is. Some said more. `Owner::announces_roster_` was set only once the roster had changed, and parts of telemetry used the level to tell that the log was applied. Comparing the simulator's traces, message by message, showed it. Those conditions stay.
+
+**Tried with real processes.** Release 0.5.0 ran the directories of 0.4.0 at level 1, first alone and then with two more allocators and a server. Each kind of node, restarted on this release, exited within a second with the message, and went on under 0.5.0. With one server left on 0.5.0, all three allocators of a whole restart exited, and the level stayed. A true whole restart reached level 2 after 5.4 s, rolled back to 0.5.0 and forwards, and finished at level 3, with the same groups and bytes.

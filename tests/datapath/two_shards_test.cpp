@@ -120,7 +120,6 @@ TEST_F(TwoShards, AShardThatDoesNotAnswerHoldsUpNoPacketOfTheOtherAlone) {
 class ProlongedToken : public TwoShards {
  protected:
   ProlongedToken() {
-    policer.tokens().set_level(kSecondLevel);
     ask_both();
     policer.take(now, kSender, {.ask = 1, .fit = Fit::kRoom, .until = now + 100ms}, now + 20ms);
   }

@@ -11,12 +11,6 @@ void tidegate::fuzz(std::string_view input) {
   static const Keyring other_keys = *Keyring::parse(std::string(32, 'o'));
   check(!open_frame(other_keys, server_id(0), input), "a frame without a true tag is refused");
 
-  const Keyring::Tag whole_tag = keys.sign(input);
-  const std::string with_any_header = std::string(input).append(whole_tag.begin(), whole_tag.end());
-  if (const std::optional<Frame> named = open_frame(keys, server_id(0), with_any_header)) {
-    check(named->version != kControlVersion && named->payload.empty(), "a frame of version 1 is only named");
-  }
-
   // From s1 to s0.
   const std::string covered = std::string{kControlVersion, 0, 1, 0, 0}.append(input);
   const Keyring::Tag tag = keys.sign(covered);

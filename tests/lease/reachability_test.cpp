@@ -79,7 +79,6 @@ TEST_F(Joining, AServerThatItWasSeenToMissIsWaitedForWhileItIsDown) {
 
 TEST_F(Joining, TheNewcomerTellsARestartedLeaderOfAMissedServerThatIsDown) {
   begin(1);
-  region.level = kSecondLevel;
   for (int step = 0; step < 4; ++step, now += 500ms) {
     says(0, {});
     says(1, {server_id(1)});

@@ -28,7 +28,6 @@ TEST_F(FrameTest, OpensForItsReceiverAlone) {
   const std::optional<Frame> frame = open_frame(keys("a"), allocator_id(1), bytes);
   ASSERT_TRUE(frame);
   EXPECT_EQ(frame->sender, server_id(4095));
-  EXPECT_EQ(frame->version, kControlVersion);
   EXPECT_TRUE(frame->is_slice_message());
   EXPECT_EQ(open_frame(keys("a"), allocator_id(1), sealed(keys("a"), allocator_id(4095))).value().sender,
             allocator_id(4095));

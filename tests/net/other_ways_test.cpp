@@ -116,7 +116,6 @@ class WithoutTcp : public TransportTest {
     left = open_for_datagrams(kLeft);
     right = open_for_datagrams(kRight);
     right->set_address(kLeft, left->address());
-    right->set_stamper([this](wire::Envelope& stamp) { stamp.set_level(level_to_wire(level)); });
   }
 
   std::unique_ptr<Transport> open_for_datagrams(NodeId self) {
@@ -151,20 +150,11 @@ class WithoutTcp : public TransportTest {
   }
 
   std::vector<Fd> closed_ports;
-  Level level = kSecondLevel;
   wire::Envelope answer = feed_message(300'000);
 };
 
 TEST_F(WithoutTcp, TheFeedGoesByDatagram) {
   left->set_address(kRight, right->address());
-  EXPECT_TRUE(fetch());
-}
-
-TEST_F(WithoutTcp, OnlyShortAnswersDoAtTheFirstLevel) {
-  left->set_address(kRight, right->address());
-  level = kFirstLevel;
-  EXPECT_FALSE(fetch(500ms));
-  answer = feed_message(100);
   EXPECT_TRUE(fetch());
 }
 

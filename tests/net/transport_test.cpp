@@ -13,11 +13,6 @@
 namespace tidegate {
 namespace {
 
-using testing::ElementsAre;
-using testing::EndsWith;
-using testing::HasSubstr;
-using testing::Not;
-
 TEST_F(TransportTest, APeerWithAnotherKeyIsNamedUntilThatIsMended) {
   right->set_address(kLeft, left->address());
   left->set_keys(key_of('x'));
@@ -165,31 +160,6 @@ TEST_F(TransportTest, ReadsAReplicasConnectionInEveryRoundHoweverManyServersWait
 TEST_F(TransportTest, CountsADatagramWithItsHeaders) {
   left->send(kRight, lease_message(10));
   EXPECT_EQ(left->counters().bytes_sent, 28 + kFrameOverhead + lease_message(10).ByteSizeLong());
-}
-
-TEST_F(TransportTest, RefusesFramesOfAnotherVersionAndNamesTheirSenders) {
-  const auto of_version_one = [](char key, std::string bytes) {
-    const Keyring::Tag tag = key_of(key).sign(bytes);
-    return bytes.append(tag.begin(), tag.end());
-  };
-  const auto problems = [&](Duration later = 0s) { return right->versions().problems(local_now() + later); };
-  send_datagram(right->address(), of_version_one('k', {"\x01\x00\x00\x80\x00\x0a\x00", 7}));
-  const Fd greeted =
-      send_stream(right->address(), with_length(of_version_one('k', {"\x01\x80\x02\x80\x00", 5})));
-  send_datagram(right->address(), seal_frame(key_of('k'), server_id(7), kRight, lease_message(), 2));
-  // Without the key, nobody is named.
-  send_datagram(right->address(), of_version_one('x', {"\x01\x00\x08\x80\x00\x0a\x00", 7}));
-  send_datagram(right->address(), seal_frame(key_of('x'), server_id(9), kRight, lease_message(), 2));
-  ASSERT_TRUE(refuse(5));
-  EXPECT_TRUE(arrivals.empty());
-  EXPECT_THAT(problems(), ElementsAre(testing::AllOf(HasSubstr("format 1,"), HasSubstr(" s0"),
-                                                     HasSubstr(" a2"), Not(HasSubstr("s8"))),
-                                      testing::AllOf(HasSubstr("format 2,"), EndsWith(": s7"))));
-  EXPECT_TRUE(problems(1min).empty());
-
-  left->send(kRight, lease_message());
-  ASSERT_TRUE(receive(1));
-  EXPECT_THAT(problems(), ElementsAre(EndsWith(": a2"), EndsWith(": s7")));
 }
 
 TEST_F(TransportTest, ReachesAPeerOfTheOtherFamily) {

@@ -1,8 +1,9 @@
-// Nodes that meet what only a newer release knows. tests/upgrade rolls real processes between two releases.
+// Nodes that meet a level which they do not speak. tests/upgrade rolls real processes between two releases.
 #include "wire/levels.h"
 
 #include <gmock/gmock.h>
 
+#include "node/oldest_level.h"
 #include "node/small_region.h"
 #include "node/upgrade.h"
 #include "wire/image.pb.h"
@@ -92,6 +93,73 @@ TEST_F(Levels, AServerThatHearsOfAHigherLevelIsNeverReadyAgainEvenUnderAnOverrid
   for (const Instant end = now + 5s; now < end; run(10ms)) ASSERT_FALSE(server.ready(now));
   EXPECT_THAT(server.failure().ToString(), HasSubstr("the region is at level"));
   EXPECT_NE(server.status(now).lease_state, LeaseState::kLeased);
+}
+
+// The region has just started on the disks of the first level.
+class FirstLevel : public SmallRegion {
+ protected:
+  FirstLevel() { found(kFirstLevel); }
+
+  // What release 0.5.0 sends in the same region.
+  wire::Envelope of_earlier_release(bool led) {
+    wire::Envelope message;
+    a(0).allocator->stamp(message);
+    message.clear_level();
+    message.set_led(led);
+    return message;
+  }
+
+  static auto names(const std::string& node) {
+    return testing::ContainsRegex(node + " runs an earlier release at level 1.*upgrade finish");
+  }
+};
+
+TEST_F(FirstLevel, RisesToTheOldestThatIsSpokenWithItsGroups) {
+  ASSERT_TRUE(save(put("acme", "10.0.0.1")).ok());
+  kill(all);
+  start(all);
+  run(4s);
+  EXPECT_EQ(s(0).server->region().level, kFirstLevel) << "a node of an earlier release may yet be heard";
+  run(4s);
+  for (int node = 0; node < 3; ++node) {
+    EXPECT_EQ(a(node).allocator->region().level, kOldestLevel);
+    EXPECT_EQ(s(node).server->region().level, kOldestLevel);
+    EXPECT_TRUE(s(node).server->ready(now));
+  }
+  EXPECT_TRUE(a(0).allocator->config().find("acme"));
+}
+
+TEST_F(FirstLevel, ANodeHaltsIfAnEarlierReleaseLeadsIt) {
+  start({allocator_id(1), server_id(1)});
+  EXPECT_FALSE(a(1).allocator->admits(now, allocator_id(0), of_earlier_release(/*led=*/true)));
+  EXPECT_FALSE(s(1).server->admits(now, allocator_id(0), of_earlier_release(/*led=*/true)));
+  EXPECT_THAT(a(1).allocator->failure().ToString(), names("a0"));
+  EXPECT_THAT(s(1).server->failure().ToString(), names("a0"));
+}
+
+TEST_F(FirstLevel, AReplicaHaltsRatherThanRaiseItUnderANodeOfAnEarlierRelease) {
+  wire::Envelope message = of_earlier_release(/*led=*/false);
+  message.mutable_lease()->mutable_heartbeat();
+  EXPECT_FALSE(a(1).allocator->admits(now, server_id(2), message));
+  EXPECT_THAT(a(1).allocator->failure().ToString(), names("s2"));
+  message.mutable_lease()->mutable_presence()->set_newest_level(kOldestLevel);
+  EXPECT_FALSE(a(2).allocator->admits(now, allocator_id(0), message));
+  EXPECT_THAT(a(2).allocator->failure().ToString(), names("a0"));
+}
+
+TEST_F(FirstLevel, IsNotAssumedOfNodesThatHaveYetToLearnTheLevel) {
+  run(4s);
+  wire::Envelope message = of_earlier_release(/*led=*/false);
+  message.mutable_lease()->mutable_presence()->set_newest_level(kOldestLevel);
+  start({allocator_id(1)});
+  ASSERT_EQ(a(1).allocator->region().level, kFirstLevel);
+  EXPECT_TRUE(a(1).allocator->admits(now, allocator_id(0), message));
+}
+
+TEST_F(FirstLevel, OnceLeftIsNotBelievedOfALeaderThatSleptThroughTheRise) {
+  run(4s);
+  EXPECT_TRUE(a(1).allocator->admits(now, allocator_id(0), of_earlier_release(/*led=*/true)));
+  EXPECT_TRUE(s(1).server->admits(now, allocator_id(0), of_earlier_release(/*led=*/true)));
 }
 
 TEST(StoredLevels, ASnapshotOrBackupWithAnUnknownFieldOrLevelIsRefused) {

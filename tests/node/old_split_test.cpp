@@ -108,6 +108,8 @@ TEST_F(OldSplit, NoReplicaServesAfterAWholeRestartUntilTheLossIsAccepted) {
   run(5s);
   write_clashing("surely-refused");
   EXPECT_EQ(cap_on_s0(), Rate{20 * kMbps});
+  run(5s);
+  EXPECT_EQ(a(0).allocator->region().level, kFirstLevel) << "the operator ends the doubts";
   wire::Command finish;
   finish.set_raise_level(newest_level());
   commit(finish);
@@ -118,10 +120,11 @@ TEST_F(OldSplit, NoReplicaServesAfterAWholeRestartUntilTheLossIsAccepted) {
 TEST_F(OldSplit, AnImportWithAllItsStepsRaisesNoDoubt) {
   cut_acme_by_import(/*splits=*/false);
   write_clashing("late");
+  ASSERT_EQ(a(0).allocator->region().level, kFirstLevel);
   const ConfigVersion version = a(0).allocator->applied_version();
   restart_allocators();
   EXPECT_THAT(a(0).allocator->problems(now), IsEmpty());
-  EXPECT_EQ(a(0).allocator->applied_version(), version);
+  EXPECT_EQ(a(0).allocator->applied_version(), version + 1) << "the rise of the level, and no fork";
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "cluster/by_hand.h"
+#include "wire/levels.h"
 
 namespace tidegate {
 namespace {
@@ -34,6 +35,10 @@ TEST_P(ReleasedRegion, ResumesWithItsGroups) {
   EXPECT_TRUE(wait_until(kPatience, [&] {
     return nlohmann::json::parse(listed = api(5s).get("/v1/foreign-usage").value_or("{}")) == none;
   })) << listed;
+
+  const http::Request finish{.method = "POST", .path = "/v1/upgrade/finish"};
+  EXPECT_TRUE(wait_until(kPatience, [&] { return api(5s).call(finish).ok(); }));
+  EXPECT_EQ(nlohmann::json::parse(api(30s).get("/v1/upgrade").value()).at("level"), newest_level());
 }
 
 INSTANTIATE_TEST_SUITE_P(, ReleasedRegion, testing::Values("0.2.0", "0.3.0", "0.4.0", "0.5.0"));

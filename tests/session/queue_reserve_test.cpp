@@ -9,8 +9,6 @@ namespace {
 // Server 0 has all of a full cap, and a tenth of a second of it is stuck in its kernel.
 class Reserves : public SessionStory {
  protected:
-  Reserves() { region.level = kSecondLevel; }
-
   void SetUp() override {
     region.replicas = {{allocator_id(0)}, {allocator_id(1)}};
     std::ignore = service.set_region(now, region);
@@ -99,19 +97,12 @@ class Reserves : public SessionStory {
   KernelQueue queue_;
 };
 
-class ReservesAtAnyLevel : public Reserves, public testing::WithParamInterface<Level> {
- protected:
-  ReservesAtAnyLevel() { region.level = GetParam(); }
-};
-
-INSTANTIATE_TEST_SUITE_P(, ReservesAtAnyLevel, testing::Values(kFirstLevel, kSecondLevel));
-
-TEST_P(ReservesAtAnyLevel, CostNothingWhileTheTrafficStays) {
+TEST_F(Reserves, CostNothingWhileTheTrafficStays) {
   watch(3s);
   EXPECT_GT(slice(0), 0.98);
 }
 
-TEST_P(ReservesAtAnyLevel, LastFromAMoveUntilASecondAfterTheQueueHasEmptied) {
+TEST_F(Reserves, LastFromAMoveUntilASecondAfterTheQueueHasEmptied) {
   move_traffic();
   EXPECT_LE(watch(15s), 0.9);
   EXPECT_GT(slice(1), 0.85);
@@ -121,14 +112,14 @@ TEST_P(ReservesAtAnyLevel, LastFromAMoveUntilASecondAfterTheQueueHasEmptied) {
   EXPECT_GT(slice(1), 0.98);
 }
 
-TEST_P(ReservesAtAnyLevel, CoverAMoveJustAfterTheQueueHasEmptied) {
+TEST_F(Reserves, CoverAMoveJustAfterTheQueueHasEmptied) {
   empty_queue();
   watch(100ms);
   move_traffic();
   EXPECT_LE(watch(900ms), 0.9);
 }
 
-TEST_P(ReservesAtAnyLevel, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNothing) {
+TEST_F(Reserves, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNothing) {
   stop_repaying();
   watch(100ms);
   EXPECT_LE(slice(0), 0.9);
@@ -136,7 +127,7 @@ TEST_P(ReservesAtAnyLevel, AreKeptThoughTheTrafficStaysIfThePacketPathRepaysNoth
   EXPECT_GT(slice(0), 0.85);
 }
 
-TEST_P(ReservesAtAnyLevel, OutlastTheOwner) {
+TEST_F(Reserves, OutlastTheOwner) {
   move_traffic();
   watch(3s);
   new_owner();
@@ -144,7 +135,7 @@ TEST_P(ReservesAtAnyLevel, OutlastTheOwner) {
   EXPECT_GT(slice(1), 0.85);
 }
 
-TEST_P(ReservesAtAnyLevel, OutlastTheServersLeaseButNotForEver) {
+TEST_F(Reserves, OutlastTheServersLeaseButNotForEver) {
   cut_off(0);
   move_traffic();
   watch(kLeaseLength + 10ms);

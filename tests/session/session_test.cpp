@@ -29,15 +29,17 @@ class BusySession : public SessionStory {
 };
 
 // The owner has kept back only the lower rate for a server that it has already lost.
-TEST_F(SessionStory, TheAloneRateRisesOnlyWithANewSession) {
+TEST_F(SessionStory, TheAloneRateRisesOnlyOnceTheOwnerHasTheRoster) {
   pass(1s);
   const Share before = alone_share(region);
   region.max_servers = 4;
   ++region.roster_version;
-  EXPECT_TRUE(service.set_region(now, region));
   for (Server& server : servers) server.agent.set_region(now, region);
   pass(100ms);
   EXPECT_EQ(servers[0].policer.gates().ladder().alone, before);
+  EXPECT_TRUE(service.set_region(now, region));
+  pass(100ms);
+  EXPECT_EQ(servers[0].policer.gates().ladder().alone, alone_share(region));
   new_owner();
   pass(100ms);
   EXPECT_EQ(servers[0].policer.gates().ladder().alone, alone_share(region));

@@ -215,17 +215,6 @@ TEST_F(StartBehindTheRecordsTest, TheDatesOutlastColdStartsAndEveryReplicasDisk)
   expect_true_bills();
 }
 
-TEST_F(ColdStartTest, NoDateMovesBeforeLevelTwoAndItsErrorIsMarkedAfterwards) {
-  region.set_level(kFirstLevel);
-  start_cold(20s, 1h);
-  step_all(-1h);
-  region.run(20s);
-  EXPECT_NEAR(region.clock_of(kA0), region.now() + 3600, 1);
-  region.set_level(kSecondLevel);
-  region.run(20s);
-  expect_marks_to_the_present();
-}
-
 TEST_F(ColdStartTest, AStepThatTheStopCannotAccountForChangesNothing) {
   start_cold(1000s, 0s);
   step_all(-1h);

@@ -57,7 +57,6 @@ Hub::Hub(NodeId self, Database& database, Outbox& outbox, std::uint64_t seed, Co
 
 void Hub::set_region(const Region& region, consensus::RegionId id) {
   region_ids_.set_region(id, region.level);
-  foreign_usage_.set_level(region.level);
   level_ = region.level;
   servers_.clear();
   peers_.clear();
@@ -117,7 +116,7 @@ void Hub::note_far_servers(Instant now, const std::vector<NodeId>& servers) {
 }
 
 void Hub::store_held_events(const wire::EventLogImage& events) {
-  if (level_ >= kSecondLevel) survive(complain_, [&] { held_events_.store(events); });
+  survive(complain_, [&] { held_events_.store(events); });
 }
 
 void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& message) {
@@ -163,8 +162,11 @@ wire::Answer Hub::answer(Instant now, const wire::Question& question) {
   wire::Answer answer = reconciler_.answer(question);
   if (!answer.has_inventory()) return answer;
   region_ids_.add_to(*answer.mutable_inventory());
-  foreign_usage_.add_to(*answer.mutable_inventory());
-  if (level_ < kSecondLevel) answer.mutable_inventory()->clear_sightings();
+  if (servers_.empty()) {  // It has yet to apply its log.
+    answer.mutable_inventory()->clear_sightings();
+  } else {
+    foreign_usage_.add_to(*answer.mutable_inventory());
+  }
   return answer;
 }
 

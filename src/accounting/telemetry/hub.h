@@ -97,7 +97,7 @@ class Hub {
   void note_strandings(Instant now, std::span<const Stranding> strandings);
   void note_far_servers(Instant now, const std::vector<NodeId>& servers);
 
-  // See HeldEventStore. It stores no events before level 2.
+  // See HeldEventStore.
   void store_held_events(const wire::EventLogImage& events);
   [[nodiscard]] const wire::EventLogImage& stored_events() const { return held_events_.stored(); }
 

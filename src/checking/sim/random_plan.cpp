@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "node/oldest_level.h"
 #include "scenario/script.h"
 
 namespace tidegate::sim {
@@ -11,8 +12,8 @@ namespace {
 using scenario::Random;
 
 constexpr std::int64_t kDriftRangePpm = 999;
-constexpr double kMostPacketWork = 0.3;           // Of a core.
-constexpr std::uint64_t kSeedsPerFirstLevel = 5;  // One of so many plays a region before its upgrade.
+constexpr double kMostPacketWork = 0.3;            // Of a core.
+constexpr std::uint64_t kSeedsPerOldestLevel = 5;  // One of so many plays a region before its upgrade.
 
 // These stay within what the promises of speed assume, with room for a mild `degrade` on top.
 Conditions random_conditions(Random& random) {
@@ -264,7 +265,7 @@ Plan plan_of(std::uint64_t seed, Family family) {
 
 Plan random_plan(std::uint64_t seed, Family family) {
   Plan plan = plan_of(seed, family);
-  if (seed % kSeedsPerFirstLevel == 0 && !plan.sells_quotas) plan.level = kFirstLevel;
+  if (seed % kSeedsPerOldestLevel == 0 && !plan.sells_quotas) plan.level = kOldestLevel;
   return plan;
 }
 

@@ -128,11 +128,7 @@ std::vector<Ticket> TokenClient::ask(Instant now, ShardId shard, Duration gap, s
   for (std::size_t i = first_new; i < asks.size(); ++i) {
     const HeldPacket& first = queues_[asks[i].packets.front()];
     const Duration age = now > first.due_since + gap + tuning::kOverdue ? now - first.arrived : 0s;
-    Ask ask =
-        describe(queue->path, first, asks[i].token, age, age == 0s || first.due_since > turn.behind_since);
-    // The first level has no higher rank.
-    if (level_ < kSecondLevel) ask.precedence.priority = std::min(ask.precedence.priority, Priority::kLight);
-    send(ask);
+    send(describe(queue->path, first, asks[i].token, age, age == 0s || first.due_since > turn.behind_since));
   }
   if (next != kNoTicket) {
     queue->asks_due[shard] = true;
@@ -157,8 +153,6 @@ TokenClient::Answered TokenClient::take(ShardId shard, const Answer& answer, Ins
 }
 
 void TokenClient::prolong(Instant now, ShardId shard, Instant short_lease_until) {
-  // The first level's pools leave no time to fetch a token again that runs out so late.
-  if (level_ < kSecondLevel) return;
   for (OpenAsk& ask : sessions_[shard].asks) {
     if (now < ask.token.until) ask.end_by(short_lease_until);
   }

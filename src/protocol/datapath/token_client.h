@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "base/level.h"
 #include "base/ring.h"
 #include "base/shard_set.h"
 #include "datapath/ask_order.h"
@@ -47,8 +46,6 @@ class TokenClient {
   [[nodiscard]] ShardSet take_stirred() { return std::exchange(stirred_, {}); }
 
   // ---- Asking
-
-  void set_level(Level level) { level_ = level; }
 
   // Notes that the queue has packets that need an ask for these places of its path.
   void want(Queue& queue, PathMask places);
@@ -137,7 +134,6 @@ class TokenClient {
   Ring<std::pair<SessionId, AskId>> granted_;  // Roughly in order of expiry.
   Spent spent_;
   ShardSet stirred_;
-  Level level_ = kFirstLevel;
 };
 
 }  // namespace tidegate

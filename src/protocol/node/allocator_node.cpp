@@ -19,6 +19,7 @@
 #include "node/heavy_calls.h"
 #include "node/housekeeper.h"
 #include "node/loss_guard.h"
+#include "node/oldest_level.h"
 #include "node/outlines/exchange.h"
 #include "node/region_filter.h"
 #include "node/restart_bound.h"
@@ -148,16 +149,14 @@ class AllocatorNode::Parts {
     if (now < next_placement_check) return;
     next_placement_check = now + kPlacementCheckGap;
     replica.set_well_placed(lease.is_near_most_servers(now));
-    wire::SliceLoad load = slice_loads.measure(now, slices, lease.may_be_deaf(), config.region().level);
+    wire::SliceLoad load = slice_loads.measure(now, slices, lease.may_be_deaf());
     slice_loads.note(now, id, load);
     lease.set_slice_load(std::move(load));
     share_reach(now);
     slices.share_reserves(now);
     lease.set_slice_lag(slices.lag(now));
-    if (config.region().level >= kSecondLevel) {
-      const SliceService::Overdue overdue = slices.overdue();
-      lease.set_overdue(now, overdue.servers, overdue.open, overdue.deaf);
-    }
+    const SliceService::Overdue overdue = slices.overdue();
+    lease.set_overdue(now, overdue.servers, overdue.open, overdue.deaf);
     for (SliceThreadId thread = 0; thread < slices.thread_count(); ++thread)
       lease.set_slice_stalls(now, thread, slices.thread(thread).stalls().total());
   }
@@ -206,7 +205,7 @@ class AllocatorNode::Parts {
   AllocatorFilter filter;
   LossGuard loss_guard;
   Housekeeper housekeeper;
-  absl::Status halt;  // Why it must not go on: another node has shown an unknown level, or a write is lost.
+  absl::Status halt;  // Why it must not go on: it does not speak the region's level, or a write is lost.
   bool checks_replay = true;
 
   Instant next_placement_check = kLongAgo;
@@ -249,12 +248,14 @@ bool AllocatorNode::admits(Instant now, NodeId from, const wire::Envelope& messa
     return false;
   const absl::Status level = check_level_known("the region", message.level());
   if (from.role == Role::kAllocator) parts_->halt.Update(level);
+  parts_->halt.Update(check_level_spoken(region().level, parts_->current, from, message));
   return level.ok() && parts_->halt.ok();
 }
 
 void AllocatorNode::stamp(wire::Envelope& message) const {
   parts_->filter.stamp(parts_->standing(), message);
   message.set_level(level_to_wire(region().level));
+  if (region().level < kOldestLevel) message.clear_led();  // See check_level_spoken().
 }
 
 std::vector<std::string> AllocatorNode::problems(Instant now) const {
@@ -381,7 +382,7 @@ void AllocatorNode::submit_at_level(Instant now, wire::Command command, Submitte
                          "keep-slices needs level {}, and the region is at {}; finish the upgrade first",
                          kKeptSlices.since, region().level)));
   }
-  if (region().level >= kSecondLevel && (command.has_groups() || command.stage().has_add())) {
+  if (command.has_groups() || command.stage().has_add()) {
     if (now < parts_->housekeeper.time_due()) {
       parts_->untimed_changes.emplace_back(std::move(command), std::move(done), std::move(called_off));
       return;

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 
-#include "wire/features.h"
+#include "node/oldest_level.h"
+#include "wire/levels.h"
 
 namespace tidegate {
 namespace {
@@ -11,10 +12,13 @@ constexpr Duration kRosterCheckGap = 50ms;
 constexpr Duration kForkRetryGap = 50ms;
 constexpr Duration kUpgradeGap = 10ms;
 
+// By then any node of an earlier release has been heard, and this replica has stopped for it.
+constexpr Duration kRaiseAfter = 5s;
+
 }  // namespace
 
 void Housekeeper::set_consensus(Instant now, bool is_current, bool leads) {
-  is_current_ = is_current;
+  if (!std::exchange(is_current_, is_current)) next_raise_ = now + kRaiseAfter;
   if (std::exchange(leads_, leads) == leads) return;
   roster_keeper_.forget();
   follow_region(now);
@@ -40,6 +44,7 @@ void Housekeeper::fork(Instant now) {
 void Housekeeper::tick(Instant now) {
   if (now >= fork_deadline()) fork(now);
   if (now >= upgrade_deadline()) upgrade(now);
+  if (now >= raise_deadline()) raise_level(now);
   if (now >= stage_deadline()) submit_(now, stage_watch_.take_abort(now), [](Instant, const auto&) {});
   if (now >= roster_deadline()) keep_roster(now);
   if (now >= plans_deadline()) {
@@ -50,14 +55,30 @@ void Housekeeper::tick(Instant now) {
 }
 
 Instant Housekeeper::next_deadline() const {
-  return std::min(
-      {fork_deadline(), upgrade_deadline(), stage_deadline(), roster_deadline(), plans_deadline()});
+  return std::min({fork_deadline(), upgrade_deadline(), raise_deadline(), stage_deadline(), roster_deadline(),
+                   plans_deadline()});
 }
 
 void Housekeeper::upgrade(Instant now) {
   next_upgrade_ = kNever;
   submit_(now, config_.upgrade_command(),
           [this](Instant then, const auto&) { next_upgrade_ = then + kUpgradeGap; });
+}
+
+// ImportDoubts are looked into only at the first level, so the operator ends that. See docs/recovery.md.
+Instant Housekeeper::raise_deadline() const {
+  const bool is_due = config_.region().level < kOldestLevel && config_.import_doubts().version() == 0;
+  return is_due && leads_ && is_current_ && !must_fork_ ? next_raise_ : kNever;
+}
+
+void Housekeeper::raise_level(Instant now) {
+  next_raise_ = kNever;
+  wire::Command command;
+  command.set_actor("tidegate");
+  command.set_unix_ms(plans_.unix_ms(now));
+  command.set_rules(newest_rules_at(config_.region().level));
+  command.set_raise_level(kOldestLevel);
+  submit_(now, command, [this](Instant then, const auto&) { next_raise_ = then + kUpgradeGap; });
 }
 
 void Housekeeper::keep_roster(Instant now) {

@@ -16,9 +16,9 @@
 namespace tidegate {
 
 // Submits the commands that no caller asks for. The leader moves the roster on, ends boosts, upgrades old
-// groups and aborts a stalled import. A replica that started on a trusted disk forks the history. So does one
-// that has ImportDoubts, as a replica that has stopped since may have fed servers other groups at one
-// version.
+// groups, raises the level to kOldestLevel and aborts a stalled import. A replica that started on a trusted
+// disk forks the history. So does one that has ImportDoubts, as a replica that has stopped since may have fed
+// servers other groups at one version.
 class Housekeeper {
  public:
   using Submit =
@@ -87,6 +87,7 @@ class Housekeeper {
   [[nodiscard]] Instant upgrade_deadline() const {
     return leads_ && is_current_ && config_.needs_upgrade() ? next_upgrade_ : kNever;
   }
+  [[nodiscard]] Instant raise_deadline() const;
   [[nodiscard]] Instant stage_deadline() const {
     return leads_ && is_current_ ? stage_watch_.next_deadline() : kNever;
   }
@@ -97,6 +98,7 @@ class Housekeeper {
     return leads_ && is_current_ ? std::max(time_due(), plans_.next_deadline()) : kNever;
   }
   void upgrade(Instant now);
+  void raise_level(Instant now);
   void keep_roster(Instant now);
 
   NodeId self_;
@@ -116,6 +118,7 @@ class Housekeeper {
   Instant next_fork_;
   std::vector<ReplicaEntry> forked_among_;
   Instant next_upgrade_ = kLongAgo;
+  Instant next_raise_ = kNever;
   Instant next_roster_check_ = kNever;
   StageWatch stage_watch_;
   RosterKeeper roster_keeper_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lease/timing.h"
+#include "node/oldest_level.h"
 #include "node/server_parts.h"
 #include "wire/features.h"
 #include "wire/schema.h"
@@ -40,8 +41,9 @@ bool ServerNode::admits(Instant now, NodeId from, const wire::Envelope& message)
     return false;
   }
   const absl::Status level = check_level_known("the region", message.level());
-  if (from.role == Role::kAllocator) parts_->too_old.Update(level);
-  if (!level.ok() || !parts_->too_old.ok()) return false;
+  if (from.role == Role::kAllocator) parts_->halt.Update(level);
+  parts_->halt.Update(check_level_spoken(region().level, /*is_current=*/false, from, message));
+  if (!level.ok() || !parts_->halt.ok()) return false;
   if (parts_->borrowing.is_due(message)) parts_->start_over(now);
   parts_->witness.set_region(parts_->filter.region());
   return true;
@@ -52,7 +54,7 @@ void ServerNode::stamp(wire::Envelope& message) const {
   if (parts_->feed.loaded()) message.set_level(level_to_wire(region().level));
 }
 
-const absl::Status& ServerNode::failure() const { return parts_->too_old; }
+const absl::Status& ServerNode::failure() const { return parts_->halt; }
 
 consensus::RegionId ServerNode::expected_region() const { return parts_->filter.region(); }
 
@@ -173,7 +175,7 @@ void ServerNode::sent(Instant now) { parts_->coordinator.sent_here(now); }
 
 bool ServerNode::ready(Instant now) const {
   const Parts& parts = *parts_;
-  if (parts.cordoned || !parts.can_send || parts.withdrawn_by != kNever || !parts.too_old.ok()) return false;
+  if (parts.cordoned || !parts.can_send || parts.withdrawn_by != kNever || !parts.halt.ok()) return false;
   // Its packets are only waiting, and a time daemon may have stepped every other server's clock too.
   if (parts.in_doubt && !parts.leaving) return parts.ready_before_doubt;
   if (!parts.forwards(now) || (parts.applied_version == 0 && now < parts.started + kTablePatience))
@@ -195,9 +197,8 @@ void ServerNode::set_can_send(bool can_send) { parts_->can_send = can_send; }
 
 void ServerNode::set_port_fault(std::string_view text) {
   constexpr std::size_t kLongest = 300;  // It goes with every heartbeat.
-  const Level level = parts_->feed.loaded() ? region().level : kFirstLevel;
-  parts_->lease.set_port_fault(!text.empty() && level >= kSecondLevel,
-                               has(level, kNamedPortFaults) ? text.substr(0, kLongest) : "");
+  const bool names_it = parts_->feed.loaded() && has(region().level, kNamedPortFaults);
+  parts_->lease.set_port_fault(!text.empty(), names_it ? text.substr(0, kLongest) : "");
 }
 
 void ServerNode::set_key(Instant now, KeyStanding key) {

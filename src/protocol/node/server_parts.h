@@ -68,7 +68,7 @@ class ServerNode::Parts {
   [[nodiscard]] wire::RestartNotes note_withheld() const {
     wire::RestartNotes notes;
     *notes.mutable_withheld() = raises.save();
-    if (raises.any() && feed.region().level >= kSecondLevel) notes.set_withheld_after(withheld_after);
+    if (raises.any() && feed.loaded()) notes.set_withheld_after(withheld_after);
     return notes;
   }
 
@@ -350,7 +350,7 @@ class ServerNode::Parts {
   bool cordoned = false;
   Instant cordoned_at;
   Instant withdrawn_by = kNever;
-  absl::Status too_old;  // For the level that another node has shown.
+  absl::Status halt;  // For the level that another node has shown.
   ServerCounters counters;
 };
 

@@ -8,7 +8,7 @@
 
 namespace tidegate {
 
-wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices, bool may_be_deaf, Level level) {
+wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices, bool may_be_deaf) {
   wire::SliceLoad report;
   report.set_threads(slices.thread_count());
   report.set_receiving_thousandths(std::lround(1000 * slices.receiving_load()));
@@ -24,7 +24,7 @@ wire::SliceLoad SliceLoads::measure(Instant now, const SliceService& slices, boo
   closed_since_ = is_closed || may_be_deaf ? std::min(closed_since_, now) : kNever;
   // The threads have shared any pause of this one.
   if (now > std::exchange(measured_at_, now) + kSilentAfter) awake_since_ = now;
-  if (level < kSecondLevel || now < awake_since_ + kSilentAfter) return report;
+  if (now < awake_since_ + kSilentAfter) return report;
   report.set_stuck(slices.lag(now) > lease::kSettleTime);
   report.set_closed(is_closed && closed_since_ < now - lease::kSettleTime);
   return report;

@@ -11,8 +11,7 @@ namespace tidegate {
 // How busy each replica's slice threads are, by its own word. Only operators use it.
 class SliceLoads {
  public:
-  [[nodiscard]] wire::SliceLoad measure(Instant now, const SliceService& slices, bool may_be_deaf,
-                                        Level level);
+  [[nodiscard]] wire::SliceLoad measure(Instant now, const SliceService& slices, bool may_be_deaf);
 
   void note(Instant now, NodeId replica, const wire::SliceLoad& load) { loads_[replica] = {now, load}; }
 

@@ -6,9 +6,7 @@
 
 namespace tidegate {
 
-std::uint64_t SplitWatch::own_digest() const {
-  return config_.region().level < kSecondLevel ? 0 : config_.digest_at(config_.version()).value_or(0);
-}
+std::uint64_t SplitWatch::own_digest() const { return config_.digest_at(config_.version()).value_or(0); }
 
 void SplitWatch::note(Instant now, NodeId peer, const wire::Presence& presence) {
   if (presence.digest() == 0) return;

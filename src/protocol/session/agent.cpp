@@ -20,7 +20,6 @@ void Agent::set_region(Instant now, const Region& region) {
   for (ShardAgent& shard : shards_) shard.set_region(region);
   knocker_.set_gap(frame_gap_of(region));
   ladder_.set_region(now, region);
-  policer_.tokens().set_level(region.level);
   for (ShardAgent& shard : shards_) shard.follow_owners_roster(now);
 }
 

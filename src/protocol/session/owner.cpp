@@ -113,7 +113,7 @@ bool Owner::follow_roster(Instant now, const Region& region) {
     servers[server] = {.gone = true};
     accounts_.for_each(now, [&](Account& account) { account.admit(server); });
   }
-  announces_roster_ = region.level >= kSecondLevel;
+  announces_roster_ = true;
   for (const ServerIndex server : roster) {
     if (peers_[server].live) announce_roster(now, server);
   }

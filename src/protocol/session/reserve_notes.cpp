@@ -76,7 +76,6 @@ void ReserveNotes::share(Instant now, const Region& region, std::span<const Kept
     while (!hearsay_.empty() && now >= hearsay_.front().lapses_at) hearsay_.pop_front();
     if (!notes_.empty()) heard = to_pass_on(region);
   }
-  if (region.level < kSecondLevel) return;
   const bool is_server = self_.role == Role::kServer;
   tell(now, region.replicas, heard, true);
   tell(now, region.servers, is_server ? news : for_servers, false);

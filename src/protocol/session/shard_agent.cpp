@@ -32,7 +32,6 @@ void ShardAgent::set_region(const Region& region) {
   default_slice_ = default_slice(region);
   frame_gap_ = frame_gap_of(region);
   servers_ = std::max<std::size_t>(1, region.servers.size());
-  names_process_ = region.level >= kSecondLevel;
 }
 
 void ShardAgent::follow_owners_roster(Instant now) {
@@ -141,8 +140,7 @@ void ShardAgent::follow_route() {
 }
 
 void ShardAgent::greet(Instant now) {
-  for (Holding& holding : policer_.gates().holdings(now, shard_.id)) {
-    if (!names_process_) holding.report.reserve.process = 0;
+  for (const Holding& holding : policer_.gates().holdings(now, shard_.id)) {
     write(now, holding, *session_->stream.batch(kEntryBytes).add_holdings());
     ++stats_.demand_entries;
   }
@@ -152,7 +150,7 @@ void ShardAgent::greet(Instant now) {
   greeting.set_default_slice(policer_.gates().default_slice(shard_.id));
   greeting.set_farewell(ladder_.is_leaving());
   greeting.set_takes_no_tokens(never_holds_);
-  if (names_process_) greeting.set_process(policer_.gates().queued().process());
+  greeting.set_process(policer_.gates().queued().process());
   session_->greeting = session_->stream.last_sequence();
 }
 
@@ -279,7 +277,6 @@ void ShardAgent::add_news(Instant now) {
 wire::SliceReport& ShardAgent::add(const Report& report) {
   wire::SliceReport& entry = *session_->stream.batch(kEntryBytes).add_reports();
   write(report, entry);
-  if (!names_process_) entry.clear_process();
   ++stats_.demand_entries;
   return entry;
 }

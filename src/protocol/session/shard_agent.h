@@ -117,7 +117,6 @@ class ShardAgent {
   Share default_slice_ = 0;
   Duration frame_gap_{};
   std::size_t servers_ = 1;
-  bool names_process_ = false;
 
   OwnerRoute owner_;
   std::optional<Session> session_;

@@ -92,8 +92,7 @@ void ControlPort::follow_moves(const Region& region) {
                  to_string(node), address.to_string());
     moves_.note(node, address);
   }
-  // A server knows no level before it has a table, but moves are saved only from the second.
-  if (region.level < kSecondLevel && moves_.recalled().empty()) return;
+  if (region.replicas.empty() && moves_.recalled().empty()) return;  // It has no roster yet.
   moves_.save();
   std::vector<NodeId> allocators(region.replicas.size());
   std::ranges::transform(region.replicas, allocators.begin(), &ReplicaEntry::id);

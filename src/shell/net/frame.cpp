@@ -42,19 +42,10 @@ NodeId node_of(unsigned number, unsigned allocator_bit) {
           static_cast<std::uint16_t>(number & (allocator_bit - 1))};
 }
 
-void put_covered_header(char* place, unsigned version, NodeId sender, NodeId receiver) {
-  place[0] = static_cast<char>(version);
+void put_covered_header(char* place, NodeId sender, NodeId receiver) {
+  place[0] = static_cast<char>(kControlVersion);
   put_word(&place[1], number_of(sender, kCoveredAllocatorBit));
   put_word(&place[3], number_of(receiver, kCoveredAllocatorBit));
-}
-
-// Version 1 sent all that its tag covers, and the whole tag. This reads just enough to name the sender.
-std::optional<Frame> name_version_one(const Keyring& keys, NodeId receiver, std::string_view bytes) {
-  if (bytes.size() < kLongestGreeting || node_of(get_word(&bytes[3]), kCoveredAllocatorBit) != receiver)
-    return std::nullopt;
-  const std::size_t covered = bytes.size() - Keyring::kTagBytes;
-  if (!keys.verifies(bytes.substr(0, covered), bytes.substr(covered))) return std::nullopt;
-  return Frame{.sender = node_of(get_word(&bytes[1]), kCoveredAllocatorBit), .version = 1};
 }
 
 // The first byte of a field that holds a message.
@@ -119,33 +110,31 @@ std::string payload_of(const wire::Envelope& message, const wire::Envelope& stam
   return payload;
 }
 
-std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message,
-                       unsigned version) {
-  return seal_packed(keys, sender, receiver, message.SerializeAsString(), version);
+std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver, const wire::Envelope& message) {
+  return seal_packed(keys, sender, receiver, message.SerializeAsString());
 }
 
-std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver, std::string payload,
-                        unsigned version) {
+std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver, std::string payload) {
   std::string frame = std::move(payload.insert(0, kCoveredHeaderBytes, '\0'));
-  put_covered_header(frame.data(), version, sender, receiver);
+  put_covered_header(frame.data(), sender, receiver);
   const Keyring::Tag tag = keys.sign(frame);
-  frame.replace(0, kCoveredHeaderBytes, FrameHeader{version, sender}.bytes());
+  frame.replace(0, kCoveredHeaderBytes, FrameHeader{kControlVersion, sender}.bytes());
   return std::move(frame.append(reinterpret_cast<const char*>(tag.data()), Keyring::kShortTagBytes));
 }
 
 std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes) try {
   if (bytes.size() < kFrameOverhead) return std::nullopt;
-  if (bytes[0] == 1) return name_version_one(keys, receiver, bytes);
   const auto [version, sender] = FrameHeader::read(bytes);
+  if (version != kControlVersion) return std::nullopt;
   const std::string_view payload = bytes.substr(kHeaderBytes, bytes.size() - kFrameOverhead);
 
   absl::FixedArray<char, kCoveredHeaderBytes + kLongestDatagramPayload + kLongestStamp> covered(
       kCoveredHeaderBytes + payload.size());
-  put_covered_header(covered.data(), version, sender, receiver);
+  put_covered_header(covered.data(), sender, receiver);
   payload.copy(covered.data() + kCoveredHeaderBytes, payload.size());
   if (!keys.verifies({covered.data(), covered.size()}, bytes.substr(kHeaderBytes + payload.size())))
     return std::nullopt;
-  return Frame{sender, version == kControlVersion ? payload : std::string_view(), version};
+  return Frame{sender, payload};
 } catch (const std::bad_alloc&) {
   return std::nullopt;
 }

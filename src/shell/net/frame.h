@@ -49,9 +49,6 @@ enum class SealedKind : std::uint8_t {
 // A sealed reminder goes on with these.
 inline constexpr std::string_view kReminderMark{"\0\x7a", 2};
 
-// In the clear, a connection opens with an empty frame, which is no longer than this in any version.
-inline constexpr std::size_t kLongestGreeting = 5 + Keyring::kTagBytes;
-
 // Envelope's `region`, `led` and `level`.
 inline constexpr std::size_t kLongestStamp = 9;
 
@@ -60,8 +57,7 @@ inline constexpr std::size_t kLongestDatagramPayload = 1400;
 
 struct Frame {
   NodeId sender;
-  std::string_view payload;  // An authentic but unparsed Envelope. Empty if the version is another.
-  unsigned version = kControlVersion;
+  std::string_view payload;  // An authentic but unparsed Envelope.
 
   [[nodiscard]] bool is_slice_message() const;
   [[nodiscard]] bool is_feed_message() const;
@@ -74,11 +70,11 @@ struct Frame {
 [[nodiscard]] std::string payload_of(const wire::Envelope& message, const wire::Envelope& stamp);
 
 [[nodiscard]] std::string seal_frame(const Keyring& keys, NodeId sender, NodeId receiver,
-                                     const wire::Envelope& message, unsigned version = kControlVersion);
+                                     const wire::Envelope& message);
 
 // The same for a payload, which may be compressed.
 [[nodiscard]] std::string seal_packed(const Keyring& keys, NodeId sender, NodeId receiver,
-                                      std::string payload, unsigned version = kControlVersion);
+                                      std::string payload);
 
 // Nothing unless `bytes` is a whole, authentic frame for `receiver`, and there is memory to check that.
 [[nodiscard]] std::optional<Frame> open_frame(const Keyring& keys, NodeId receiver, std::string_view bytes);

@@ -115,7 +115,6 @@ Opened Sessions::open_clear(Instant now, Peer& peer, std::string_view bytes) {
   const std::optional<Frame> frame =
       own.keys.has_cluster_key() ? open_frame(own.keys, own.self, bytes) : std::nullopt;
   if (!frame) return {};
-  if (frame->version != kControlVersion) return {Verdict::kFresh, *frame};  // It has only a name.
   if (frame->is_level_notice()) return {Verdict::kHandshake, {frame->sender}};
   if (takes_clear(now)) {
     has_taken_clear_ = true;

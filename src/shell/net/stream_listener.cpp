@@ -19,7 +19,7 @@ constexpr std::size_t kMaxSilentStrangers = 256;
 constexpr std::size_t kMaxStrangersOfOneName = 32;
 constexpr std::size_t kBlockBytes = std::size_t{64} << 10;
 constexpr std::size_t kLengthBytes = 4;
-static_assert(kLongestGreeting <= kHandshakeBytes);
+static_assert(kFrameOverhead <= kHandshakeBytes, "in the clear, a connection opens with an empty frame");
 
 std::size_t announced_length(std::string_view bytes) {
   std::uint32_t length = 0;

@@ -202,7 +202,7 @@ void Transport::on_address_check(NodeId from, const wire::AddressCheck& check) {
 }
 
 std::vector<std::string> Transport::problems(Instant now) const {
-  std::vector<std::string> lines = versions_.problems(now);
+  std::vector<std::string> lines = wrong_keys_.problems(now);
   if (sessions_->is_revoked())
     lines.emplace_back(
         "this server's key is revoked, so it forwards nothing; `tidegate fleet keys` gives its next");
@@ -267,9 +267,8 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
   const std::string* const packed = packer_.pack(message, added);
   std::string payload = packed != nullptr ? *packed : payload_of(message, added);
   const Instant now = local_now();
-  const Level level = level_from_wire(added.level());
-  if (trunk_ == nullptr) sessions_->set_level(now, level);
-  if (message.has_feed()) bypass_stream(to, message.feed(), payload, level);
+  if (trunk_ == nullptr) sessions_->set_level(now, level_from_wire(added.level()));
+  if (message.has_feed()) bypass_stream(to, message.feed(), payload);
   const std::optional<Routes::Route> route = route_to(now, to);
   if (!route) {
     ++counters_.messages_shed;
@@ -303,14 +302,13 @@ void Transport::transmit(NodeId to, const wire::Envelope& message) {
 }
 
 // Only an answer follows the way that its peer took, or two nodes would keep each other at it.
-void Transport::bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& payload,
-                              Level level) {
+void Transport::bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& payload) {
   const Instant now = local_now();
   const std::optional<Routes::Route> route = route_to(now, to);
   const bool is_request = message.has_delta_request() || message.has_chunk_request();
   if (route && !stream_sender_.is_failing(to) && (is_request || !bypassing_.contains(to))) return;
   if (payload.size() > Parcels::kPartBytes) {
-    if (!route || level < kSecondLevel) return;
+    if (!route) return;
     const bool is_clear = sessions_->speaks_in_clear_to(to);
     return parcels_.post(now, to,
                          is_clear ? seal_packed(options_.keys, options_.self, to, payload) : payload);

@@ -29,7 +29,7 @@
 #include "net/socket.h"
 #include "net/stream_listener.h"
 #include "net/stream_sender.h"
-#include "net/version_watch.h"
+#include "net/wrong_keys.h"
 #include "wire/outbox.h"
 #include "wire/paths.h"
 
@@ -109,7 +109,7 @@ class Transport final : public Outbox {
   [[nodiscard]] std::vector<std::pair<NodeId, Endpoint>> take_moves() { return std::exchange(moves_, {}); }
 
   // Asks at each address that is in doubt whether its node is there, and asks the allocators about nodes that
-  // speak from an unknown one. From level 2, call it twice a second.
+  // speak from an unknown one. Call it twice a second.
   void check_addresses(const std::vector<NodeId>& allocators = {});
 
   // Call it twice a second.
@@ -151,7 +151,6 @@ class Transport final : public Outbox {
     const auto of = [](const auto& listener) { return listener ? listener->frame_arriving_at() : kLongAgo; };
     return std::max({parcels_.arriving_at(), of(stream_listeners_[0]), of(stream_listeners_[1])});
   }
-  [[nodiscard]] const VersionWatch& versions() const { return versions_; }
   [[nodiscard]] std::vector<std::string> problems(Instant now) const;
   [[nodiscard]] std::vector<NodeId> failing_paths(Instant now, std::size_t network) const;
   [[nodiscard]] Endpoint address(std::size_t network = 0) const {
@@ -194,7 +193,7 @@ class Transport final : public Outbox {
   [[nodiscard]] Paths::Choice choose_path(Instant now, NodeId to, const Routes::Route& route,
                                           const wire::Envelope& message);
   void send_datagram(std::size_t network, NodeId to, const Routes::Route& route, std::string frame);
-  void bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& payload, Level level);
+  void bypass_stream(NodeId to, const wire::FeedMessage& message, const std::string& payload);
   [[nodiscard]] bool has_priority_input() const;
   void read_priority();
   void read_datagrams(std::size_t network, Fd ControlSockets::* socket);
@@ -219,7 +218,7 @@ class Transport final : public Outbox {
   std::vector<std::pair<NodeId, Endpoint>> moves_;
   std::optional<std::uint64_t> nonce_;  // Of the last check of addresses.
   TransportCounters counters_;
-  VersionWatch versions_;
+  WrongKeys wrong_keys_;
 
   Sockets sockets_;
   Paths paths_{std::bind_front(&Transport::send_path_check, this)};

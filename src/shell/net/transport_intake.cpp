@@ -15,11 +15,12 @@ std::optional<NodeId> Transport::take_datagram(std::string_view bytes, Instant n
       bytes.size() >= kFrameOverhead) {
     const auto [version, claimed] = FrameHeader::read(bytes);
     const bool needs_no_session =
-        version != kSealedVersion || static_cast<SealedKind>(bytes[kHeaderBytes]) == SealedKind::kHello;
+        version == kControlVersion ||
+        (version == kSealedVersion && static_cast<SealedKind>(bytes[kHeaderBytes]) == SealedKind::kHello);
     const std::optional<Routes::Route> route = routes_.find(now, claimed);
     if (needs_no_session && route && route->address == *origin.source &&
         routes_.heard_for(now, claimed) == 0s)
-      versions_.note_wrong_key(now, claimed);
+      wrong_keys_.note(now, claimed);
   }
   return is_taken ? std::optional(opened.frame.sender) : std::nullopt;
 }
@@ -27,12 +28,13 @@ std::optional<NodeId> Transport::take_datagram(std::string_view bytes, Instant n
 bool Transport::take(const Opened& opened, Instant now, const Origin& origin) {
   using enum Opened::Verdict;
   if (!opened.answers.empty()) answer(opened, origin);
-  const bool is_fresh = opened.verdict == kFresh && versions_.admits(now, opened.frame);
+  const bool is_fresh = opened.verdict == kFresh;
   if (is_fresh) {
+    wrong_keys_.forget(opened.frame.sender);
     take_frame(opened.frame, now, origin);
   } else if (opened.verdict == kEarly) {
     ++counters_.messages_shed;
-  } else if (opened.verdict == kRefused || opened.verdict == kFresh) {
+  } else if (opened.verdict == kRefused) {
     ++counters_.messages_refused;
   }
   return is_fresh;

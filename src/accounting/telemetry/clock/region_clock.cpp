@@ -79,8 +79,7 @@ struct RegionClock::Round {
 };
 
 void RegionClock::set_region(const Region& region) {
-  level_ = region.level;
-  stop_log_.set_level(level_);
+  stop_log_.set_level(region.level);
   replicas_.clear();
   servers_.clear();
   for (const ReplicaEntry& replica : region.replicas) replicas_.push_back(replica.id);
@@ -305,7 +304,7 @@ wire::Answer RegionClock::answer(Instant now) const {
   time.set_first_timed(first_timed_);
   time.set_synchronised(is_synchronised_);
   time.set_lost_daemon(has_lost_daemon());
-  if (level_ >= kSecondLevel) *time.mutable_stops() = stop_log_.stops();
+  if (!servers_.empty()) *time.mutable_stops() = stop_log_.stops();
   for (const NodeId server : latecomers_) time.add_latecomers(server.index);
   if (!latecomers_.empty()) time.set_latecomers_micros((latecomers_until_ - now) / 1us);
   return answer;

@@ -84,7 +84,6 @@ class RegionClock {
   Gatherer& gatherer_;
   std::vector<NodeId> replicas_;
   std::vector<NodeId> servers_;
-  Level level_ = kFirstLevel;
   StopLog stop_log_;
   Duration wall_offset_{};
   bool is_synchronised_ = false;

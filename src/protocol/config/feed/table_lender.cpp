@@ -132,8 +132,7 @@ void TableLender::keep_changes() {
 }
 
 bool TableLender::keep_some(Instant now) {
-  if (being_copied_ != log_.newest() || now >= wanted_until_ || tables_.region().level < kSecondLevel)
-    return true;
+  if (being_copied_ != log_.newest() || now >= wanted_until_) return true;
   Kept& kept =
       kept_ && kept_->version == being_copied_ ? *kept_ : kept_.emplace(Kept{.version = being_copied_});
   for (int i = 0; i < kChunksKeptAtOnce && !kept.is_whole(); ++i) {

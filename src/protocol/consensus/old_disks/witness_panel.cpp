@@ -99,7 +99,6 @@ std::set<NodeIndex> WitnessPanel::witnesses_of_loss() const {
 
 void WitnessPanel::tick(Instant now, const Region& region, Index committed, Instant needed_at,
                         std::uint64_t confirmed_round) {
-  names_last_change_ = region.level >= kSecondLevel;
   if (const wire::ListEntry& entry = log_.witnesses_entry(committed);
       entry.position().index() != set_entry_.position().index()) {
     set_entry_ = entry;
@@ -143,7 +142,7 @@ void WitnessPanel::claim(NodeIndex index, Index committed, std::uint64_t confirm
   wire::WitnessClaim& claim = *message.mutable_claim();
   claim.set_term(log_.term());
   set_position(claim.mutable_committed(), log_.position_at(committed));
-  if (names_last_change_) set_position(claim.mutable_last_change(), last_change(committed));
+  set_position(claim.mutable_last_change(), last_change(committed));
   if (server.agrees) *claim.mutable_stable() = last_saved_;
   if (server.set_position != position_of(set_entry_.position())) *claim.mutable_witnesses() = set_entry_;
 

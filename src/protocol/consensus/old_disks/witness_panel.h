@@ -75,7 +75,6 @@ class WitnessPanel {
   Instant started_at_;
   std::map<NodeIndex, Server> servers_;
   wire::SavedChange last_saved_;
-  bool names_last_change_ = false;
   Position last_change_;  // Up to `looked_through_`.
   Index looked_through_ = 0;
   std::set<NodeIndex> ahead_;

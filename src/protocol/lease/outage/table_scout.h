@@ -20,7 +20,7 @@ class TableScout {
   // A peer whose roster has lost this server may have no address for it.
   void set_region(const Region& region) {
     const auto own = std::ranges::find(region.servers, context_.self, &RosterEntry::id);
-    address_ = own == region.servers.end() || region.level < kSecondLevel ? "" : own->address;
+    address_ = own == region.servers.end() ? "" : own->address;
   }
 
   void tick(Instant now, bool is_needed) {

@@ -88,8 +88,7 @@ bool Reachability::allows_newcomer(Instant now, NodeId self, const Region& regio
     awaited_.clear();
     return true;
   }
-  tells_awaited_ =
-      region.level >= kSecondLevel && std::ranges::count(region.replicas, self, &ReplicaEntry::id) == 0;
+  tells_awaited_ = std::ranges::count(region.replicas, self, &ReplicaEntry::id) == 0;
   if (recent(now, self) == nullptr || cut_off_by(now, region, next)) doubted_until_ = now + kDoubtLasts;
   const auto has_majority = [&](const std::vector<ReplicaEntry>& replicas, NodeId server) {
     return 2 * count_reaching(now, replicas, server) > std::ssize(replicas);

@@ -86,7 +86,7 @@ void ForeignUsage::note(NodeId server, const wire::ForeignUsage& summary) {
     if (mentions(kept, records.region())) continue;
     const bool discarded = mentions(summary, records.region());
     // A disk that is lost may have had a discard, which only another replica can tell of.
-    if (discarded || (!has_adopted && level_ >= kSecondLevel)) {
+    if (discarded || !has_adopted) {
       note_gone(gone_records(server, records, discarded));
     } else {
       book_.expect_statements_from(server.index, records.from());
@@ -109,7 +109,6 @@ void ForeignUsage::note_gone(const wire::GoneRecords& gone) {
 }
 
 void ForeignUsage::add_to(wire::Answer::Inventory& inventory) const {
-  if (level_ < kSecondLevel) return;
   for (const auto& [id, gone] : gone_) *inventory.add_gone_records() = gone;
 }
 

@@ -53,8 +53,7 @@ class ForeignUsage {
   // By server: the time of records that were kept aside, and went with its disk. Bills show it as a gap.
   [[nodiscard]] std::multimap<std::uint16_t, Span> lost() const;
 
-  // From level 2, replicas tell each other what became of records, as one may have missed a discard.
-  void set_level(Level level) { level_ = level; }
+  // Replicas tell each other what became of records, as one may have missed a discard.
   void add_to(wire::Answer::Inventory& inventory) const;
   void learn(const wire::Answer::Inventory& inventory);
 
@@ -77,7 +76,6 @@ class ForeignUsage {
   Gatherer& gatherer_;
   std::map<NodeId, wire::ForeignUsage> summaries_;  // As stored.
   std::map<RecordsId, wire::GoneRecords> gone_;     // Likewise.
-  Level level_ = kFirstLevel;
 };
 
 }  // namespace tidegate::telemetry

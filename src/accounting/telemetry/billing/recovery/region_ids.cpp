@@ -30,7 +30,8 @@ RegionIds::RegionIds(Database& database, std::uint64_t seed)
 }
 
 void RegionIds::add_to(Instant now, wire::Question::Statements& question) {
-  if (level_ >= kSecondLevel && region_ != consensus::kUnknownRegion) {
+  // A replica that has yet to apply its log knows the id, but no level.
+  if (level_ > kFirstLevel && region_ != consensus::kUnknownRegion) {
     started_ = std::min(started_, now);
     question.set_process(process_);
     question.set_process_age((now - started_) / 1s);

@@ -37,7 +37,6 @@ bool is_word_of_unbilled_second(const wire::Answer& answer) {
 }
 
 void RunAnnouncer::set_region(const Region& region) {
-  level_ = region.level;
   peers_.clear();
   replicas_.clear();
   for (const RosterEntry& server : region.servers) {
@@ -53,7 +52,7 @@ void RunAnnouncer::tell_peers(Second running_since) {
 }
 
 void RunAnnouncer::note_booked(Second running_since) {
-  if (level_ >= kSecondLevel && !std::exchange(is_booked_, true)) tell_peers(running_since);
+  if (!replicas_.empty() && !std::exchange(is_booked_, true)) tell_peers(running_since);
 }
 
 // A greeting looks like word of a start, so two servers must not go on answering each other.

@@ -28,7 +28,7 @@ class RunAnnouncer {
   void set_region(const Region& region);
   void tell_peers(Second running_since);
 
-  // The books may go back to images along with this server's disk. So from level 2 it also tells of a start
+  // The books may go back to images along with this server's disk. So it also tells of a start
   // that is booked, once, and then tells each peer that starts later of a second in which it has run.
   void note_booked(Second running_since);
   void greet(Instant now, NodeId peer, Second recorded);
@@ -42,7 +42,6 @@ class RunAnnouncer {
   Outbox& outbox_;
   std::vector<NodeId> peers_;
   std::vector<NodeId> replicas_;
-  Level level_ = kFirstLevel;
   bool is_booked_ = false;
   std::map<NodeId, Instant> greeted_;
   std::size_t peers_told_ = 0;
