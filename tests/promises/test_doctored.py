@@ -1,10 +1,16 @@
 """The checker passes a faultless record, and names the right promise for each way of spoiling it."""
 
+import platform
+import subprocess
+import sys
+import tempfile
 import time
 import unittest
+from pathlib import Path
 from typing import Callable
 
 from judge import judge
+from machine import Clocks
 from record import BLOCKED, NEVER, UNLIMITED, Call, Change, Fault, Flow, Packets, Record, Sale
 from traffic import TAG, capture, datagram, open_sink
 from verdict import Verdict
@@ -471,6 +477,27 @@ class Marks(unittest.TestCase):
             seen, altered, _ = capture([sink], flows, time.time() + 1)
         self.assertEqual([list(numbers) for numbers, _ in seen], [[0, 4], [1], [], []])
         self.assertEqual(altered, 4)
+
+
+class StoppedClocks(unittest.TestCase):
+    WAIT = """if True:
+        import ctypes, sys, time
+        libc, due = ctypes.CDLL(None), time.monotonic_ns() + 10**7
+        deadline = (ctypes.c_long * 2)(*divmod(due, 10**9))
+        word, mutex = ctypes.create_string_buffer(64), ctypes.create_string_buffer(64)
+        if sys.argv[1] == 'condition':
+            libc.pthread_cond_clockwait(word, mutex, time.CLOCK_MONOTONIC, deadline)
+        else:  # FUTEX_WAIT_BITSET, as in a std::future
+            libc.syscall({'x86_64': 202, 'aarch64': 98}[sys.argv[2]], word, 9, 0, deadline, None, -1)
+        sys.exit(time.monotonic_ns() < due)"""
+
+    def test_a_timed_wait_does_not_end_early_on_a_clock_that_has_missed_a_pause(self) -> None:
+        clocks = Clocks(Path(self.enterContext(tempfile.TemporaryDirectory())), ['a0'])
+        clocks.miss('a0', 3)
+        for kind in ('condition', 'futex'):
+            with self.subTest(kind):
+                subprocess.run([sys.executable, '-c', self.WAIT, kind, platform.machine(), '--id', 'a0'],
+                               env=clocks.environment, check=True)
 
 
 if __name__ == '__main__':
