@@ -118,6 +118,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 
 - [events](events.md): Rates are swept from one recorded second, and events are kept in the replicated state.
 - [final-events](final-events.md): A cap's events come from recorded seconds alone, up to a mark in the log.
+- [usage-in-backups](usage-in-backups.md): A backup holds what one book gives another, so a restore counts no byte twice. Why ceilings have no usage of their own.
 - [foreign-usage](foreign-usage.md): Why the operator decides on usage that a server recorded in another region.
 - [telemetry](telemetry.md): Where usage is kept, and how bills stay exact through faults.
 - [usage-in-backups](usage-in-backups.md): How a backup carries usage, and a restore counts no byte twice.

@@ -83,8 +83,24 @@ allocator, in three rounds. The host was busiest during the first two runs that 
 | The same in writes a second | 335 to 415 | 355 to 396 | 221 to 267 |
 | Removals a second | 354 to 430 | 332 to 363 | 173 to 196 |
 
-The largest group still costs about 0.6 ms more. This was not profiled. What still grows with a group is its digest, which
-hashes the whole list as 0.5.0 does, the walks over its pieces, and a removal's search. Ceilings are copied and hashed too.
+The largest group still cost about 0.6 ms more. A profile of `members_bench` showed two causes that an addition can avoid.
+
+- The digest hashed the whole list, and must stay what 0.5.0 computes. Members are added at the end, so the hash now goes on
+  from its state before the last piece. Each thread remembers one list, so two large groups that are edited by turns gain nothing.
+- The difference of two lists put every piece in a hash set. It now skips the shared ones at both ends first.
+
+In that profile of additions and removals together, they had 21% and 12% of the samples. They were timed only together.
+
+| three runs each, by turns | 2,000 members | 190,000 |
+| --- | --- | --- |
+| An addition, in µs of a replica's CPU, before | 30 | 174 to 178 |
+| After | 21 to 30 | 49 to 52 |
+| Writes a second through the API, before | 431, 363, 195 | 302, 304, 172 |
+| After | 393, 301, 249 | 385, 290, 231 |
+
+The host had a load of 40 to 65 and 0.2% stolen time, so only the two figures of one run compare. What still grows is the copying
+of a pointer for each 400 members or so. A removal from 190,000 takes 0.5 ms, as before: it searches the list, and hashes it anew. Ceilings are
+copied and hashed too.
 
 | one run each | 30,000 groups | 1,200,000 |
 | --- | --- | --- |

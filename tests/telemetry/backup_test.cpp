@@ -138,6 +138,15 @@ TEST_F(BackupTest, HasTheLastSecondsAndSharesTheirIntervalWithTheNewRegion) {
       IsEmpty());
 }
 
+// Or a quota would add those bytes to the count that the backup carries.
+TEST_F(BackupTest, ItsBytesShowAsAnEarlierRegionsThoughThatEndedAMomentAgo) {
+  const Backup backup = back_up();
+  const Second taken = region.now();
+  create_anew(/*survivors=*/0, /*pause=*/1s);
+  ASSERT_EQ(restore(backup)->left_out(), 0);
+  EXPECT_TRUE(region.hub(0).has_earlier_region_in(taken, {}));
+}
+
 TEST_F(BackupTest, TheTimeSinceIsAGap) {
   const Backup backup = back_up();
   region.run(700s);
