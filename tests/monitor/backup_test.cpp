@@ -9,7 +9,9 @@ namespace tidegate::monitor {
 namespace {
 
 using nlohmann::json;
+using testing::AllOf;
 using testing::HasSubstr;
+using testing::Not;
 
 class UsageInBackups : public WatchedCluster {
  protected:
@@ -45,6 +47,9 @@ TEST_F(UsageInBackups, TheApiAndTheCommandTakeEachOthersFiles) {
     const http::Response answer = post("/v1/restore", read_small_file(file).value(), {{flag, "true"}});
     EXPECT_EQ(json::parse(answer.body)["usage"]["whole"], true) << answer.body;
   }
+  const http::Fields groups_alone = {{"discard_later_changes", "true"}, {"without_usage", "true"}};
+  EXPECT_THAT(post("/v1/restore", backup, groups_alone).body,
+              AllOf(HasSubstr("version"), Not(HasSubstr("usage"))));
   const http::Response part = call({.method = "GET", .path = "/v1/backup/usage"});
   EXPECT_FALSE(part.headers.contains("tidegate-next-part"));
   EXPECT_EQ(json::parse(post("/v1/restore/usage", part.body).body)["usage"]["left_out"], 0);

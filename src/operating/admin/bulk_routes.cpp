@@ -212,10 +212,11 @@ class Loader {
   explicit Loader(std::shared_ptr<UsageParts> usage) : usage_(std::move(usage)) {}
 
   absl::Status load(Reader read, const NodeLink& link, const Request& request, const Reply& reply) {
+    TIDEGATE_ASSIGN(const bool without_usage, query_flag(request, "without_usage"));
     std::unique_lock lock(busy_, std::try_to_lock);
     if (!lock) return absl::ResourceExhaustedError("this replica is busy with another import or restore");
     absl::StatusOr<http::Response> response = read_and_apply(read, link, request);
-    if (response.ok() && response->status == 200 && consensus::has_usage(request.body))
+    if (response.ok() && response->status == 200 && !without_usage && consensus::has_usage(request.body))
       response = add_usage(*response, link, request);
     lock.unlock();  // Before the answer, which the caller's next import may follow at once.
     reply(response.ok() ? *std::move(response) : http::error_response(response.status()));
@@ -369,7 +370,8 @@ void add_bulk_routes(http::Router& router, const NodeLink& link, CountQuotas cou
   const Action restore = std::bind_front(&Loader::load, loader, &read_backup);
   add_slow({"POST", "/v1/import", kWrite, handler(link, import, {"dry_run", "replace", "allow_mass_delete"}),
             kMaxBulkBodyBytes});
-  add_slow({"POST", "/v1/restore", kWrite, handler(link, restore, {"dry_run", "discard_later_changes"}),
+  add_slow({"POST", "/v1/restore", kWrite,
+            handler(link, restore, {"dry_run", "discard_later_changes", "without_usage"}),
             kMaxBulkBodyBytes});
   add_slow({"GET", "/v1/export", kRead, handler(link, export_groups)});
   add_slow({"GET", "/v1/backup", kRead,
