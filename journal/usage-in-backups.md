@@ -31,7 +31,8 @@ needs no rule of its own. Five things were new.
   give just the gaps that the old bills had. They still close if a server brings those seconds. The region that the backup came
   from uses the plain coverage, as its own accounts know better.
 - **Another region's time counts only up to this book's founding.** Two regions both have an `s0`, and the idle seconds of
-  one would hide the other's gaps.
+  one would hide the other's gaps. What is left out becomes a gap. At first it did not, and a spare region that was made in advance
+  billed it as zero.
 - **Servers close their statements for a backup.** Otherwise it would lack 10 s to five minutes. A preview would not do:
   once its seconds are booked, the whole statement that follows cannot be. A server does it eight times in an interval at most,
   as a token that only reads can ask for it.
@@ -53,6 +54,8 @@ do, in a quick drill, so that test now allows for `kFoundingTime`.
 - Sums cannot be taken apart. If the book and the backup share seconds of an interval and each has others too, the backup's
   spare statements are merged, and whatever they lack stays a gap. That takes an adoption before the restore, or two
   backups of one interval.
+- A region that ran beside the lost one cannot take its usage. The time after the backup is a gap there until its first own bytes.
+  If it had traffic of its own all along, it cannot tell when the lost one ended, and only the backup's last interval is marked.
 - Doubts about dates become plain gaps, which close if servers bring those seconds.
 - A restore writes an interval in one transaction, and bills wait for that.
 

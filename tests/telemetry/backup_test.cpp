@@ -230,16 +230,38 @@ TEST_F(BackupTest, AnIntervalThatChangesWhileItIsReadIsReadAgain) {
   EXPECT_EQ(sums.at(kFirst), sums.at(kLast));
 }
 
-TEST_F(BackupTest, AnotherRegionsTimeBesideThisOneIsLeftOut) {
+TEST_F(BackupTest, AnotherRegionsTimeBesideThisOneIsLeftOutAndMarked) {
   Backup backup = back_up();
-  for (wire::UsagePart& part : backup) {
-    part.set_region_id(lost + 1);
-    part.set_founded(1000);
+  for (const Second founded : {Second{1000}, region.now()}) {
+    for (wire::UsagePart& part : backup) {
+      part.set_region_id(lost + 1);
+      part.set_founded(founded);
+    }
+    const auto restored = restore(backup).value();
+    EXPECT_EQ(restored.added(), 0);
+    EXPECT_GE(restored.left_out(), 3);
   }
-  const auto restored = restore(backup).value();
-  EXPECT_EQ(restored.added(), 0);
-  EXPECT_GE(restored.left_out(), 3);
+  region.run(10s);
   expect_exact_everywhere();
+  for (std::uint16_t replica = 0; replica < 3; ++replica)
+    EXPECT_THAT(gaps(report(replica)), Contains(Pair(1, Ge(700))));
+}
+
+TEST_F(BackupTest, InASpareRegionTheTimeSinceTheBackupIsAGapUntilItGetsTraffic) {
+  settle();
+  run_into_next_interval(5);
+  Backup backup = back_up();
+  for (wire::UsagePart& part : backup) part.set_region_id(lost + 1);
+  const Second taken = region.now();
+  region.run(900s);
+  resume_traffic();
+  region.run(900s);
+  ASSERT_TRUE(restore(backup).ok());
+  std::vector<bool> has_gap;
+  const UsageReport bill = region.usage(0, {.name = "acme"}, {taken, taken + 1500}).value().report;
+  has_gap.reserve(bill.intervals.size());
+  for (const IntervalState& interval : bill.intervals) has_gap.push_back(!interval.gaps.empty());
+  EXPECT_THAT(has_gap, testing::ElementsAre(true, true, true, true, false, false));
 }
 
 TEST_F(BackupTest, ASerialThatHasAnotherNameIsRefused) {

@@ -43,7 +43,7 @@ absl::StatusOr<bool> Hub::restore(Instant now, RegionIdentity region, PartWriter
     is_complete = writer.step(book_, region, clock_.second_at(now));
     if (is_complete.value_or(false)) database_.flush();
   });
-  if (writer.result().added() > 0) restore_notices_ = kRestoreNotices;
+  if (writer.result().added() + writer.result().left_out() > 0) restore_notices_ = kRestoreNotices;
   return stored ? is_complete : storage_failure();
 }
 

@@ -113,7 +113,7 @@ class AllocatorMonitor final : public Monitor {
  private:
   void post_for_backup(const BookBackups::Task& task) {
     thread_.post([this, task](Instant now) {
-      const bool knows_region = feed_.groups().version() != 0;
+      const bool knows_region = feed_.groups().version() != 0 && seen_.region_id != consensus::kUnknownRegion;
       task(now, knows_region ? keeper_.core() : nullptr, {seen_.region_id, feed_.groups().first_serial()});
     });
   }

@@ -254,10 +254,10 @@ UsageReport report_usage(UsageBook& book, const UsageQuery& query, const Answers
 
 Coverage vouched_coverage(UsageBook& book, const UsageQuery& query, Second start) {
   const Span elapsed{start, std::clamp(query.horizon, start, start + kInterval)};
-  LostHistory lost = book.lost_history();
-  lost.add(query.earlier_region);
+  LostHistory history = book.lost_history();
+  history.add(query.earlier_region);
   Coverage coverage = book.coverage(start);
-  MissingSeconds missing = missing_from(elapsed, coverage, book.accounts(), lost, query);
+  MissingSeconds missing = missing_from(elapsed, coverage, book.accounts(), history, query);
   const Coverage::Seconds unknown =
       missing[kUnknownServer] | (seconds_of(query.unfollowed, start) & ~coverage.witnessed());
   missing.erase(kUnknownServer);

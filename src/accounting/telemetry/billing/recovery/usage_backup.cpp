@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "base/excerpt.h"
 #include "base/status.h"
+#include "telemetry/clock/region_clock.h"
 
 namespace tidegate::telemetry {
 namespace {
@@ -79,6 +80,43 @@ void add_sums(UsageBook& book, const wire::UsagePart::Interval& interval, const 
     *offer.mutable_tallies() = to_wire(sums);
   }
   book.adopt(interval.start(), offer);
+}
+
+// The seconds in which another region's servers may have forwarded the interval's bytes become a gap here.
+void doubt_sums(UsageBook& book, const wire::UsagePart::Interval& interval) {
+  const auto is_empty = [](const wire::Tallies& tallies) { return tallies.bytes().empty(); };
+  if (std::ranges::all_of(interval.tallies(), is_empty)) return;
+  const Coverage theirs(interval.coverage());
+  Coverage doubts;
+  for (const auto& [server, part] : theirs.parts()) {
+    for (Second second = 0; second < kInterval; ++second) {
+      if (part.recorded[second]) doubts.doubt(server, second);
+    }
+  }
+  wire::Answer::Interval offer;
+  *offer.mutable_coverage() = doubts.to_wire();
+  book.adopt(interval.start(), offer);
+}
+
+// A region that ran beside this one may have gone on after its backup, until this one got the traffic.
+void doubt_time_since(UsageBook& book, const wire::UsagePart& part, Second now) {
+  Second from = 0;
+  std::uint16_t server = 0;  // Any of them makes the gap.
+  for (const wire::Answer::Tenure& tenure : part.tenures()) {
+    if (tenure.until() > from) server = tenure.server();
+    from = std::max(from, tenure.until());
+  }
+  if (from == 0) return;
+  from = std::max(from, now - kBookRetention);
+  for (bool is_idle = true; is_idle && from < now;) {
+    const Second start = interval_of(from);
+    Coverage doubts;
+    for (; from < std::min(start + kInterval, now); ++from) doubts.doubt(server, from);
+    wire::Answer::Interval offer;
+    *offer.mutable_coverage() = doubts.to_wire();
+    book.adopt(start, offer);
+    is_idle = book.tallies(start).empty();
+  }
 }
 
 }  // namespace
@@ -171,15 +209,17 @@ bool PartWriter::precedes(const UsageBook& book) const {
 
 absl::StatusOr<bool> PartWriter::step(UsageBook& book, RegionIdentity region, Second now) {
   const bool is_own = part_.region_id() == region.id && part_.first_serial() == region.first_serial;
-  if (!is_own && !precedes(book)) {
-    result_.set_left_out(part_.intervals_size());
-    return true;
-  }
-  if (!is_own && checked_names_ < part_.names_size()) {
+  const bool is_stranger = !is_own && !precedes(book);  // It gives nothing but gaps.
+  if (!is_own && !is_stranger && checked_names_ < part_.names_size()) {
     TIDEGATE_TRY(check_names(book, part_.names(checked_names_++)));
   } else if (!std::exchange(has_tenures_, true)) {
-    take_tenures(book, now);
-  } else if (taken_names_ < part_.names_size()) {
+    const auto outlasts = [&](const wire::Answer::Tenure& tenure) {
+      return tenure.until() > book.lost_history().founded + kFoundingTime + kMostRecordedAhead;
+    };
+    if (!is_stranger) take_tenures(book, now);
+    if (!is_own && part_.names_size() > 0 && std::ranges::any_of(part_.tenures(), outlasts))
+      doubt_time_since(book, part_, now);
+  } else if (!is_stranger && taken_names_ < part_.names_size()) {
     book.adopt(part_.names(taken_names_++), book.expiry_clock(now));
   } else if (taken_intervals_ < part_.intervals_size()) {
     take(book, part_.intervals(taken_intervals_++), is_own, now);
@@ -210,11 +250,14 @@ void PartWriter::take_tenures(UsageBook& book, Second now) const {
   book.adopt_tenures(strangers);
 }
 
-// Another region that ran beside this one had other servers under the same names, and bills them itself.
+// Another region that ran beside this one had other servers under the same names, so its sums cannot be
+// added.
 void PartWriter::take(UsageBook& book, const wire::UsagePart::Interval& interval, bool is_own, Second now) {
   const Second start = interval.start();
   const bool is_earlier = precedes(book) && interval.until() <= book.lost_history().founded + kFoundingTime;
-  if ((!is_own && !is_earlier) || start < book.expiry_clock(now) - kBookRetention || start == 0) {
+  const bool has_expired = start == 0 || start < book.expiry_clock(now) - kBookRetention;
+  if ((!is_own && !is_earlier) || has_expired) {
+    if (!has_expired) doubt_sums(book, interval);
     result_.set_left_out(result_.left_out() + 1);
     return;
   }
