@@ -264,6 +264,31 @@ TEST_F(BackupTest, InASpareRegionTheTimeSinceTheBackupIsAGapUntilItGetsTraffic) 
   EXPECT_THAT(has_gap, testing::ElementsAre(true, true, true, true, false, false));
 }
 
+TEST_F(BackupTest, SecondsThatAThirdRegionsBackupHasTakenAreAGap) {
+  const Backup right = back_up();
+  region.run(600s);
+  Backup wrong = back_up();
+  for (wire::UsagePart& part : wrong) {
+    for (wire::UsagePart::Interval& interval : *part.mutable_intervals()) interval.clear_tallies();
+  }
+  create_anew(/*survivors=*/0);
+  ASSERT_TRUE(restore(wrong).ok());
+  EXPECT_GE(restore(right)->left_out(), 3);
+  for (const IntervalState& interval : report().intervals) EXPECT_FALSE(interval.gaps.empty());
+}
+
+TEST_F(BackupTest, AReplicaStaysUntilTheOthersHaveCopiedWhatItRestored) {
+  settle();
+  const Backup backup = back_up();
+  create_anew(/*survivors=*/0);
+  ASSERT_TRUE(restore(backup).ok());
+  region.run(10ms);
+  const auto has_copied = [&] { return region.hub(1).holdings().at(kA1).copied.contains(kA0); };
+  EXPECT_FALSE(has_copied());
+  region.run(15s);
+  EXPECT_TRUE(has_copied());
+}
+
 TEST_F(BackupTest, ASerialThatHasAnotherNameIsRefused) {
   const Backup backup = back_up();
   create_anew(/*survivors=*/0);

@@ -138,7 +138,7 @@ void Hub::receive(Instant now, NodeId from, const wire::TelemetryMessage& messag
       gatherer_.receive(now, from, message);
       region_ids_.learn(message.answer().inventory());
     } else if (from.role == Role::kAllocator && message.answer().has_inventory()) {
-      reconciler_.want_all();
+      reconciler_.want_all(from);
     } else if (from.role == Role::kServer && message.answer().has_running_since()) {
       if (clock_.is_set()) book_.note_running(from.index, clock_.second_at(now));
     } else if (from.role == Role::kServer && is_word_of_unbilled_second(message.answer())) {

@@ -25,6 +25,8 @@ absl::StatusOr<std::size_t> Hub::collect_for_backup(Instant now, Second until) {
 
 absl::StatusOr<bool> Hub::back_up(Instant now, RegionIdentity region, PartReader& reader) {
   TIDEGATE_TRY(check_fit_for_backups());
+  if (reconciler_.follows_restore())
+    return absl::UnavailableError("this replica is still copying restored usage");
   absl::StatusOr<bool> is_complete = storage_failure();
   survive(complain_, [&] {
     UsageQuery bills = gap_query(now);
@@ -44,6 +46,7 @@ absl::StatusOr<bool> Hub::restore(Instant now, RegionIdentity region, PartWriter
     if (is_complete.value_or(false)) database_.flush();
   });
   if (writer.result().added() + writer.result().left_out() > 0) restore_notices_ = kRestoreNotices;
+  if (is_complete.value_or(false)) tell_of_restore();
   return stored ? is_complete : storage_failure();
 }
 

@@ -82,7 +82,8 @@ void Reconciler::begin_round(Instant now, Second second) {
   digests_.clear();
   for (const Second start : book_.spares().intervals()) digests_[start];
   if (!is_whole()) copied_.clear();
-  is_thorough_ = std::exchange(wants_all_, false) || now >= next_thorough_round_;
+  is_after_restore_ = std::exchange(wants_all_, false);
+  is_thorough_ = is_after_restore_ || now >= next_thorough_round_;
   // Two books can hold as many names, and not the same.
   const bool names = wants_names_ || book_.stand_ins_made() != stand_ins_seen_;
   wants_names_ = false;
@@ -104,7 +105,7 @@ void Reconciler::end_visit(Instant now, const Visit& visit) {
   if (!visit.unmerged) unmerged_since_.erase(visit.peer);
   const bool waits =
       visit.unmerged && now < unmerged_since_.try_emplace(visit.peer, now).first->second + kMergePatience;
-  if (waits || std::ranges::count(peers_, visit.peer) == 0) {
+  if (waits || wants_all_ || std::ranges::count(peers_, visit.peer) == 0) {
     copied_.erase(visit.peer);
     return;
   }

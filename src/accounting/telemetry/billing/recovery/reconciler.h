@@ -26,8 +26,16 @@ class Reconciler {
   // The next round comes soon, and copies the names.
   void want_names() { wants_names_ = true; }
 
-  // The next round comes soon, and looks at the whole book.
-  void want_all() { wants_all_ = true; }
+  // That peer has restored a backup. The next round comes soon, and looks at the whole book.
+  void want_all(NodeId peer) {
+    wants_all_ = true;
+    copied_.erase(peer);
+  }
+
+  // Whether it is copying what a peer has restored. Books always differ in their last intervals.
+  [[nodiscard]] bool follows_restore() const {
+    return is_after_restore_ && !visits_.empty() && visits_.front().wanted.size() > 2;
+  }
 
   // Whether the book is fit to bill from, and for an empty one to go by.
   [[nodiscard]] bool is_whole() const {
@@ -86,6 +94,7 @@ class Reconciler {
   bool vouched_ = false;      // A whole book has been copied in this round.
   bool wants_names_ = false;
   bool wants_all_ = false;
+  bool is_after_restore_ = false;  // This round.
   std::uint64_t stand_ins_seen_ = 0;
   Instant round_began_ = kLongAgo;
   int rounds_to_mend_ = 0;

@@ -98,8 +98,20 @@ void doubt_sums(UsageBook& book, const wire::UsagePart::Interval& interval) {
   book.adopt(interval.start(), offer);
 }
 
-// A region that ran beside this one may have gone on after its backup, until this one got the traffic.
-void doubt_time_since(UsageBook& book, const wire::UsagePart& part, Second now) {
+bool lacks_bytes(UsageBook& book, const wire::UsagePart::Interval& interval) {
+  Tallies theirs;
+  for (const wire::Tallies& more : interval.tallies()) add_to(theirs, more);
+  const Tallies ours = book.tallies(interval.start());
+  return std::ranges::any_of(theirs, [&](const auto& sum) {
+    const auto held = ours.find(sum.first);
+    return held == ours.end() || held->second < sum.second;
+  });
+}
+
+enum class Until : bool { kThen, kFirstBytes };
+
+// The backup's region may have gone on after it.
+void doubt_time_since(UsageBook& book, const wire::UsagePart& part, Second now, Until until) {
   Second from = 0;
   std::uint16_t server = 0;  // Any of them makes the gap.
   for (const wire::Answer::Tenure& tenure : part.tenures()) {
@@ -115,7 +127,7 @@ void doubt_time_since(UsageBook& book, const wire::UsagePart& part, Second now) 
     wire::Answer::Interval offer;
     *offer.mutable_coverage() = doubts.to_wire();
     book.adopt(start, offer);
-    is_idle = book.tallies(start).empty();
+    is_idle = until == Until::kThen || book.tallies(start).empty();
   }
 }
 
@@ -218,7 +230,7 @@ absl::StatusOr<bool> PartWriter::step(UsageBook& book, RegionIdentity region, Se
     };
     if (!is_stranger) take_tenures(book, now);
     if (!is_own && part_.names_size() > 0 && std::ranges::any_of(part_.tenures(), outlasts))
-      doubt_time_since(book, part_, now);
+      doubt_time_since(book, part_, now, Until::kFirstBytes);
   } else if (!is_stranger && taken_names_ < part_.names_size()) {
     book.adopt(part_.names(taken_names_++), book.expiry_clock(now));
   } else if (taken_intervals_ < part_.intervals_size()) {
@@ -269,6 +281,13 @@ void PartWriter::take(UsageBook& book, const wire::UsagePart::Interval& interval
   }
   const Coverage after = book.coverage(start);
   if (after.has_more_than(before)) result_.set_added(result_.added() + 1);
+  // The book may have those seconds from a third region's backup, whose servers had the same names.
+  if (is_earlier && before != Coverage{} && lacks_bytes(book, interval)) {
+    doubt_sums(book, interval);
+    if (!theirs.has_more_than(after) && !std::exchange(is_contradicted_, true))
+      doubt_time_since(book, part_, book.lost_history().founded + kFoundingTime, Until::kThen);
+    return result_.set_left_out(result_.left_out() + 1);
+  }
   const bool is_being_collected = !is_earlier && now < start + 2 * kInterval;  // Books differ in those.
   if (theirs.has_more_than(after) && !is_being_collected) result_.set_left_out(result_.left_out() + 1);
 }

@@ -67,6 +67,7 @@ class PartWriter {
   wire::UsagePart part_;
   int checked_names_ = 0;
   bool has_tenures_ = false;
+  bool is_contradicted_ = false;
   int taken_names_ = 0;
   int taken_intervals_ = 0;
   wire::UsageRestored result_;
