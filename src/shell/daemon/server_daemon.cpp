@@ -11,6 +11,7 @@
 #include "daemon/relay/data_port.h"
 #include "daemon/relay/data_threads.h"
 #include "daemon/relay/hop_watch.h"
+#include "daemon/relay/loop_booster.h"
 #include "daemon/relay/overflow_watch.h"
 #include "daemon/relay/own_links.h"
 #include "daemon/server_host.h"
@@ -44,6 +45,7 @@ Instant end_round(Process& process, ServerHost& host, HopWatch& hops, OwnLinks& 
 // over.
 void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLinks& links, DataPort& port,
                        const Fd& inlet) {
+  LoopBooster booster;
   bool watched = false;
   bool readable = false;
   Instant due = kLongAgo;
@@ -79,6 +81,7 @@ void run_on_one_thread(Process& process, ServerHost& host, HopWatch& hops, OwnLi
     // come.
     if (local_now() > woke + 2 * kTurnLength) host.loop().run_once(kLongAgo);
     due = end_round(process, host, hops, links, &port);
+    booster.end_turn(due);
   }
 }
 
