@@ -166,3 +166,51 @@ region forwarded at best, so twice that was not reached. No allocator was starve
 `scripts/bench guard` ran once with `5318af85` against `4cbc3535`, on seed 56301, and **said that it is worse:** the fleet lost more leases at 300%, and in the run that falls from there to 50%.
 At 300% it forwarded 81% of the best rate and lost 230 leases, where the old build forwarded 97%. Small caps were alike, with 97 and 92%. That fleet has no concentrators.
 The cause is not traced. Sealing is the first suspect, as it adds work to every control message. Only the end of the output was kept, so the fleet's lower loads have no figures here.
+
+## The third round
+
+All runs are of `heavy_loads.fleet` for 5 s on 32 cores, at a load of 2.7, which is about the guard's 300%. They have no concentrators.
+**One build's rate varies from 2,800 to 4,000 Mbps,** so only the leases tell builds apart.
+
+| seeds 56401 to 56403, twice each; up to 0.9% stolen | Mbps | leases lost |
+| --- | --- | --- |
+| `4cbc3535` | 2,796 to 4,067 | 3 to 55 |
+| With encryption, and all else since | 2,647 to 3,653 | 35 to 176 |
+
+**Sealing was not shown to be the cause.** With frames in the clear, 24, 279 and 235 leases were lost, on a host that stole 2 to 7%. The cipher takes 2% of a
+server's samples and 5% of an allocator's. Servers made 5,000 to 7,000 Hellos in a whole run. Which change made the difference was not found, and
+`4cbc3535` itself lost 133 leases in a later run.
+
+Each server then logged its last turns when it lost its lease. **It had been waiting for a core,** mostly for 200 to 400 ms after 1 to 3 ms of work. A local
+cluster's servers share one session, which Linux weighs as it does the lab or one allocator. That probably makes the wait so long on a core with a busy thread of those. With the servers'
+session at niceness -7 they lost 0, 43 and 16 leases, in place of 73, 157 and 94.
+
+Lapses feed on themselves: servers sent about 200,000 reminders in a run, as many as slice datagrams. With no lease messages between servers they lost 28, 105 and,
+with 9% stolen, 535 leases. Safety needs those reminders, so [the loop is raised](bugs/full-machine-costs-leases.md) before it lapses.
+
+| raised when overdue by; to niceness. Seeds 56431 to 56433, up to 0.2% stolen | Mbps | leases lost |
+| --- | --- | --- |
+| Never | 2,816, 3,823, 3,382 | 304, 27, 57 |
+| **100 ms; -10** | 3,477, 3,701, 3,617 | 5, 2, 1 |
+| 100 ms; -15 | 3,541, 3,480, 2,930 | 0, 2, 2 |
+| 140 ms; -10, with the log of turns | 2,962, 3,786, 3,129 | 4, 0, 1 |
+| 140 ms; -15 | 3,203, 3,622, 3,299 | 24, 3, 6 |
+| 60 ms; -5 | 3,383, 3,416, 3,157 | 13, 23, 110 |
+
+The first form noted its step down only after the system call, in which a thread mostly loses its core. It was then never raised again in that wait, and lost 14 to 131 leases.
+
+| the final form, on seeds 56441 to 56443; up to 0.4% stolen | raised | never raised | `4cbc3535` |
+| --- | --- | --- | --- |
+| Fleet at 2.7: Mbps | 3,592, 3,162, 3,476 | 3,124, 2,712, 3,353 | 4,006, 2,939, 2,786 |
+| Its leases lost | 0, 8, 0 | 115, 62, 40 | 36, 133, 109 |
+| Fleet at 1.8: Mbps | 2,929, 2,999, 3,125 | | 3,425, 3,056, 2,810 |
+| Its leases lost | 1, 2, 0 | | 0, 13, 9 |
+| [The move on 1,000 servers](concentrators.md#on-one-full-machine): shortfall, % | **35**, 10, 4.5 | 11, 14, 2.8 | |
+| Its leases lost | 15, 0, 0 | 208, 10, 4 | |
+| Small caps at 2: Mbps | 4,763, 4,971, 6,497 | 4,893, 4,935, 6,426 | |
+
+**Owners can still change under load.** The servers grade their paths to a busy owner lower, another replica takes its shards, and every server reports anew. That happened in the run of 35%,
+and in four of the fifteen raised runs of the table before. It seems to come more often the harder servers are raised. Runs without raising showed such bursts of reports too, but their logs were not read.
+
+**A packet's time was not lowered.** In a profile of 96 servers, sending takes 20% of the samples, reading 10%, and no function of the relay's own over 1%. The best lead is that
+traffic under 2,000 packets a second is traced whole, so that each send has two reads of the error queue. Those guard the bills and the cap, and were left alone.
