@@ -174,6 +174,25 @@ TEST_F(FastTcp, OneReleaseIsShortHoweverMuchRoomAStallHasLeft) {
   EXPECT_TRUE(worker.has_releases());
 }
 
+// A shaper's queue is so many bytes, however long they have waited.
+TEST_F(FastTcp, StallCostsNoPacketOfAQueueThatFits) {
+  const std::uint64_t before = plane.passed_bytes[1];
+  run(18ms, std::vector(2, tcp(kOffloaded)));
+  server.now += 15ms;
+  server.control();
+  run(50ms, {});
+  EXPECT_EQ(plane.passed_bytes[1] - before, 2 * (18ms / kStep) * kOffloaded);
+}
+
+TEST_F(FastTcp, ThreadThatKeepsStallingHoldsSixtyMillisecondsAtMost) {
+  for (int i = 0; i < 50; ++i) {
+    run(5ms, std::vector(4, tcp(kOffloaded)));
+    ASSERT_LE(worker.held(), 4 * (30ms / kStep + 1));
+    server.now += 5ms;
+    server.control();
+  }
+}
+
 TEST_F(FastTcp, PingThatTheLaneHasRoomForPassesTheQueue) {
   run(100ms, {tcp(kOffloaded), tcp(kOffloaded / 2)});
   ASSERT_GT(worker.held(), 0);

@@ -34,6 +34,8 @@ class HeldLines {
     Ticket last_other = kNone;         // Of the waiters that are not TCP, while there are any.
     Instant overflowed_at = kLongAgo;  // The batch in which a lane last had no room for it.
     Instant overtaken_at = kLongAgo;   // When a packet last went past it, as the server was open.
+    Instant refused_at = kLongAgo;     // When a release last found no room at a lane with a queue.
+    Instant refused_since = kLongAgo;  // Without a break in which the lane could have run dry.
     SideTraffic side_traffic;
     std::uint16_t next = 0;  // With the same hash.
     bool listed = false;     // In with_waiters().

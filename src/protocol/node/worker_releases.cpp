@@ -1,5 +1,6 @@
 // What becomes of the packets that a Worker holds.
 #include <algorithm>
+#include <utility>
 
 #include "node/worker.h"
 
@@ -11,6 +12,10 @@ namespace {
 constexpr std::size_t kFewestWaitersServed = 256;
 
 constexpr auto kFullPacket = static_cast<std::size_t>(tuning::kFullPacket);
+
+// TCP fills over half of its lane, so that stays busy for so long without its thread.
+constexpr Duration kLongestRefusalGap = tuning::kBatchSpan / 2;
+constexpr Duration kLongestExcuse = 2 * tuning::kTcpQueue;
 
 // The promised hold ends a little later, which leaves time for the way out. Only a cap with huge trains
 // passes a packet that it has held for longer than usual.
@@ -143,12 +148,19 @@ std::size_t Worker::serve_waiters(Instant now, HeldLines::Line& line, std::span<
 
 // A lane's queue drops at its head, by age. So it needs to know neither the lane's rate nor what other lines
 // and workers hold. It leaves half of the tickets to packets that have no lane.
+//
+// Age stands for the bytes ahead only while the lane is busy. After a stall of this thread it counts afresh,
+// or a queue that was never too long would be dropped whole.
 bool Worker::may_wait_on(Instant now, HeldLines::Packet& packet) {
+  HeldLines::Line& line = *packet.line;
+  if (now > std::exchange(line.refused_at, now) + kLongestRefusalGap) line.refused_since = now;
   if (held_.size() > kMaxHeldPackets / 2 || held_.bytes() > most_held_bytes_) return false;
-  if (now < packet.came_at + tuning::kTcpQueue) return true;
-  packet.is_spared = packet.is_spared ||
-                     (!packet.header.is_tcp() && packet.line->side_traffic.try_spare(packet.header.length));
-  return packet.is_spared && now < packet.came_at + tuning::kTcpQueue + tuning::kLightQueue;
+  const Instant due =
+      std::clamp(line.refused_since, packet.came_at, packet.came_at + kLongestExcuse) + tuning::kTcpQueue;
+  if (now < due) return true;
+  packet.is_spared =
+      packet.is_spared || (!packet.header.is_tcp() && line.side_traffic.try_spare(packet.header.length));
+  return packet.is_spared && now < due + tuning::kLightQueue;
 }
 
 bool Worker::has_releases() const {
