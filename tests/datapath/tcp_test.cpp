@@ -123,40 +123,6 @@ TEST_F(TcpStory, FloodOfShortPacketsIsNotSparedAsACallIs) {
   EXPECT_GT(8 * 1500 * passed[kBulk], 5 * 10e6 / 3);
 }
 
-// A cap of 60 Mbps passes five packets in a millisecond.
-class StallingTcpStory : public TcpStory {
- protected:
-  StallingTcpStory() {
-    add_group(1, Rate{60'000'000});
-    now += 1s;
-    gates.set_pool_far(0, false);
-    gates.advise(now, {in(1), 1, {.full = true}, /*slice_is_all=*/true});
-    for (int i = 0; i < 3000; ++i) std::ignore = turn_after(500us);
-  }
-
-  // One turn of the thread. The sender keeps 15 ms of packets waiting. Returns how many pass.
-  int turn_after(Duration gap) {
-    const int before = passed[kBulk];
-    now += gap - 100us;
-    wait(100us);
-    for (auto held = gates.find(in(1))->held_bytes / 1500; held < 75; ++held) send(kBulk, 1500);
-    return passed[kBulk] - before;
-  }
-};
-
-TEST_F(StallingTcpStory, OneStallIsMadeUpForWithoutABurst) {
-  int sum = turn_after(12ms);
-  EXPECT_LE(sum, 15);
-  for (int i = 0; i < 88; ++i) sum += turn_after(1ms);
-  EXPECT_GT(sum, 490);
-}
-
-TEST_F(StallingTcpStory, ThreadThatIsAlwaysLateStillFillsTheCap) {
-  int sum = 0;
-  for (int i = 0; i < 400; ++i) sum += turn_after(5ms);
-  EXPECT_GT(sum, 9800);
-}
-
 TEST_F(TcpStory, EachFlowStaysInOrderWhateverIsSentOrDropped) {
   Dice dice(1);
   for (int i = 0; i < 100'000; ++i) {

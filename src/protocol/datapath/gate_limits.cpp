@@ -1,6 +1,5 @@
 // The burst and the queue of a slice.
 #include <algorithm>
-#include <utility>
 
 #include "datapath/gate_table.h"
 #include "datapath/lanes.h"
@@ -31,23 +30,7 @@ void stand_in_for_pool(Instant now, const Gate& gate, Limits& limits) {
                                                    tuning::kLongestBurst, tuning::kLongestQueue));
 }
 
-// After a stall, what has waited would leave at the link's speed, and BBR would take that for its path's. A
-// thin slice has too few packets waiting to mislead it.
-void spread_tcp(const Gate& gate, Limits& limits) {
-  const double rate = gate.shaper.rate();
-  if (gate.has_own_slice && gate.tcp.is_mostly_tcp() &&
-      rate * to_seconds(tuning::kSliceBurst) >= 2 * tuning::kFullPacket)
-    limits.spread = tuning::kSteadySwing * rate;
-}
-
 }  // namespace
-
-// A spread takes so long to make up for a usual stall. A thread that is late again sooner needs its bursts.
-void GateTable::note_late(Instant now, Duration late) {
-  const Duration to_make_up = from_seconds(to_seconds(tuning::kUsualStall) / (tuning::kSteadySwing - 1));
-  const Instant last = std::exchange(late_at_, now);
-  if (now - late >= last && now - late < last + to_make_up) often_late_until_ = now + kWindow;
-}
 
 // With a pool, what would wait for long at a slice is asked for instead.
 void GateTable::retune(Instant now, Gate& gate) const {
@@ -92,7 +75,6 @@ void GateTable::retune(Instant now, Gate& gate) const {
     gate.tcp.adapt(limits, rate, rate);
   } else if (gate.fairness.full || gate.slice_is_all || now < gate.full_at + tuning::kFullMemory) {
     gate.tcp.adapt(limits, rate, cap);
-    if (now >= often_late_until_) spread_tcp(gate, limits);
   }
   // Each round trip of a short download would otherwise wait for its tokens.
   if (has_pool(gate) && !gate.has_own_slice && gate.tcp.is_mostly_tcp())

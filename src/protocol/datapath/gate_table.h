@@ -97,9 +97,6 @@ class GateTable {
   [[nodiscard]] Odds odds(Instant now, Gate& gate, MemberKey key);
   [[nodiscard]] AddressChances& address_chances() const { return address_room_.chances(); }
 
-  // The thread was later than a Shaper's spread allows for.
-  void note_late(Instant now, Duration late);
-
   // Whether some packets have come to pay other caps since the last call.
   [[nodiscard]] bool take_path_change() { return std::exchange(paths_changed_, false); }
 
@@ -210,8 +207,6 @@ class GateTable {
   std::size_t gate_count_ = 0;
   ShardId shard_to_close_ = 0;
   Instant ticked_at_ = kLongAgo;
-  Instant late_at_ = kLongAgo;
-  Instant often_late_until_ = kLongAgo;
   int sheddings_due_ = 0;
   Instant shed_at_ = kLongAgo;  // Until then, a cap that has no gate may have used its share.
   std::vector<Usage> parked_;   // Of gates that have closed, or changed hands.

@@ -35,7 +35,6 @@ class Policer {
   // No packet was read for so long, though no timer need be late.
   void note_stall(Instant now, Duration stall) {
     if (stall > tuning::kTimerSlack / 2) stalls_.note(now, stall);
-    if (stall > tuning::kPoolQueue) gates_.note_late(now, stall);
   }
 
   // A worker that has stalled may be reading its backlog until then.
