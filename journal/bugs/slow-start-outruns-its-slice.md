@@ -10,8 +10,11 @@ worth a report. That ends the slow start, after which CUBIC grows by a few perce
 **Fix.** TCP that draws its lane down [asks for the cap's room](../slow-start.md) at once.
 
 **What is left.** Several servers each get a part of that room, while their windows come in turns. Seed 66 gets 60%, where it had 48%.
-Through one real router, eight flows once got 26% of 10 Gbps at 20 ms, and once 3% of 2 Gbps at 100 ms. Neither lost a packet,
-so some delay ended their slow starts. Whether it was the router's or the rig's is not known, but `tbf` had no such run.
+Runs of 3 and 26% through one real router fit [another bug](uncapped-bytes-become-demand.md), which is mended.
+
+While a busy cap's default slices are recalled, a new flow on a server without a slice goes through the daemon and the pool for its first
+six round trips or so. A stall of over 4 ms can then end its slow start by delay alone. In one trace with a stall of 17 ms, HyStart left at
+453 segments of 8,600. Reporting thin TCP sooner would shorten that time, but costs a report for every such flow, and was not built.
 
 **Tests.** `Downloads.ASlowStartOnOneServer*`, `FastTcp.OneWindow*` and seed 111 of `DownloadSeeds`.
 `Downloads.KnownIssue*` shows the rest.
