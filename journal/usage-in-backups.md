@@ -56,6 +56,11 @@ do, in a quick drill, so that test now allows for `kFoundingTime`.
   backups of one interval.
 - A region that ran beside the lost one cannot take its usage. The time after the backup is a gap there until its first own bytes.
   If it had traffic of its own all along, it cannot tell when the lost one ended, and only the backup's last interval is marked.
+- A book does not remember whose usage it took. After a restore of the wrong region's backup, the right one's sums first passed for held,
+  and billed zero. Now a sum that the book lacks, in seconds that it has, makes those and the time since the backup a gap. Until the
+  right backup is restored, nothing shows the slip in the bills.
+- Peers that copy a restore first counted as complete, so its only holder could be removed. They now refuse that, and backups. `status`
+  still does not name them.
 - Doubts about dates become plain gaps, which close if servers bring those seconds.
 - A restore writes an interval in one transaction, and bills wait for that.
 
