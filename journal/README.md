@@ -138,6 +138,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [testing-the-core](testing-the-core.md): The meter and the ledger are tested against a record of who owns what.
 - [independent-check](independent-check.md): A second checker, which shares no code with the first, and its runs.
 - [checks-quotas-and-owners](checks-quotas-and-owners.md): An independent check of quotas, tokens, outlines and concentrators.
+- [final-check](final-check.md): The last check of 0.6.0: every kind of server, a long run, upgrades, old data and packages.
 - [ci](ci.md): A shorter CI that checks as much.
 
 ## Records of runs and reviews
