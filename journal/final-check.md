@@ -32,7 +32,7 @@ All ran once, most on `7a1c2e54` and the floors on `3b5ce13c`, from a copy. None
 | of 107 finds, 101 pass | class |
 | --- | --- |
 | `bridge-with-a-queue-bills-drops`, `mirror-takes-the-bill`, `outgoing-ifb-hides-its-queue`, `tunnel-hides-the-uplink`, `veth-between-bridges` | Stale: they expect no bill for a packet that is dropped behind a members' port. Their caps hold |
-| `cancelled-import-is-made` | Stale: the import no longer waits for stalled servers, so it ends before the script can cancel it |
+| `cancelled-import-is-made` | Stale: the import ends before the script can cancel it |
 | `import-command-ends-restore` | Counted as passing. It is stale as it stands, since exports have a `last_row` column, and passed without that |
 | `restarted-zone-finds-no-table`, `witnesses-gather-in-one-zone` | Counted as passing. They could not set their scenes beside compilers, and passed on cores of their own |
 
@@ -45,3 +45,18 @@ All ran once, most on `7a1c2e54` and the floors on `3b5ce13c`, from a copy. None
 | `replacing_allocators_loses_usage` | Stale: it gets no bill after it has written rows into `telemetry.db` itself |
 | `repeated_fence` | Stale: its half-failed region elects no leader, which it needs for the next step |
 | `stalling-owner` | Stale: it looks for a line of the log from before shards |
+
+## The long run
+
+    python3 tests/promises out/long --minutes 80 --servers 6 --seed 6014410
+
+It ran on `3b5ce13c`. **It did not pass whole.** Pieces are named by the last two digits of their seeds.
+
+| piece | result | stolen | cause |
+| --- | --- | --- | --- |
+| 10 to 12 | Held | 0.8% at most | |
+| 13 to 18 | Floors of 60 to 87%, and in one piece long holds | 0.02% at most | The checker: [its stopped clocks made each allocator spin](bugs/checker-made-threads-spin.md), and the two cores had no idle time |
+| 19 | A safe share of 88.9% | 0.3% | [A new bug](bugs/even-share-repeats-its-first-burst.md). It also had floors of 89%, while nodes waited 425 and 610 ms for a core |
+| 24 | Invalid: a ceiling had 89.8% | 1.2% | A server waited 310 ms for a core |
+
+**The run was touched once.** There was no time to start again. So 9 s into piece 19, the three spinning threads were moved to another core, and nodes that started later got the mended library. The two cores were then 20 to 30% idle.
