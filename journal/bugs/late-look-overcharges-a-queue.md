@@ -23,7 +23,7 @@ That second test then failed in 4 of 28 runs beside other routers, as the stall 
 | A second held 107%, with each of the watch's requests delayed at random by up to 0.12 s | The first look at a new queue took its counts as a baseline, and so withdrew that surcharge | A new queue with timed waits counts from zero | `QueueSurcharge.SoIsATimedStall*` |
 
 The tester of those fixes (a model) found that one member's standing queue in a slow class then stopped all others during a wait, as it raised the surcharge to nearly the whole.
-The raise now leaves out the wait that the last look found in a class, and ends at a half: `test_a_members_slow_class_costs_*`. So a backlog of over half a second that forms and leaves within one wait can still pass a cap. That tester measured 106 to 116%, where the code before all this had 159 to 188%: `test_known_issue_and_if_the_queue_holds_*`. That limit [has since gone](router-passed-its-cap-in-ci.md) for a device with at most one class.
+The raise now leaves out the wait that the last look found in a class, and ends at a half: `test_a_members_slow_class_costs_*`. So a backlog of over half a second that forms and leaves within one wait can still pass a cap. That tester measured 106 to 116%, where the code before all this had 159 to 188%: `test_known_issue_and_if_the_queue_holds_*`. That limit [has since gone](router-passed-its-cap-in-ci.md) for a device that stands as a whole.
 
 The tests of small caps now make their queue before the daemon starts, and fill it after a second of the flow, which they do not count. Their limits are the same.
 

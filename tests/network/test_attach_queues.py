@@ -160,16 +160,16 @@ class Queues(RouterTest):
         later = sum(seen < at < seen + 1 for at in flow.times)
         self.assertLessEqual(8 * LENGTH * (300 + later), STRICT * CAP)
 
-    def flow_behind_a_stall_during_a_long_wait(self, room, stall_s, other_classes=()):
+    def flow_behind_a_stall_during_a_long_wait(self, room, stall_s, beside=contextlib.nullcontext):
         self.lay(cap=None)
         slow_down("wan0", "1gbit")
-        for name in other_classes:
-            run(f"tc class add dev wan0 parent 1: classid {name} htb rate 1gbit", "router")
+        run("tc class add dev wan0 parent 1: classid 1:2 htb rate 1gbit", "router")
+        run("tc filter add dev wan0 parent 1: protocol ipv6 u32 match u32 0 0 classid 1:2", "router")
         run(f"tc qdisc add dev wan0 parent 1:1 pfifo limit {room}", "router")
         run("ip link add upper up link wan0 type macvlan", "router")
         run(f"ip route add {OUTSIDE[0]} dev upper", "router")
         self.start()
-        with Flow(MEMBERS[0], 2 * CAP) as flow:
+        with Flow(MEMBERS[0], 2 * CAP) as flow, beside():
             eventually(lambda: len(flow.times) > 3000)
             with self.thread_paused("queues", reads_a_list):
                 time.sleep(0.5)
@@ -188,8 +188,12 @@ class Queues(RouterTest):
         flow = self.flow_behind_a_stall_during_a_long_wait(10_000, 1.5)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP)
 
-    def test_known_issue_and_if_the_queue_holds_over_half_a_second_in_one_class_of_several(self):
-        flow = self.flow_behind_a_stall_during_a_long_wait(1000, 0.8, ["1:2"])
+    def test_known_issue_and_if_the_queue_holds_over_half_a_second_while_another_class_flows(self):
+        def bystander():
+            self.router.tidegate("group set acme --members 100.64.0.2/31 --wait")
+            self.router.tidegate(f"group set shop --cap 1Gbps --members {MEMBERS[1]} --wait")
+            return Flow(MEMBERS[1], CAP / 5)
+        flow = self.flow_behind_a_stall_during_a_long_wait(1000, 0.8, bystander)
         self.expect_known_excess(fullest_second(flow), STRICT + 1000 * 8 * LENGTH / CAP)
 
     def test_a_members_slow_class_costs_a_cap_with_room_nothing_during_that_wait(self):

@@ -39,8 +39,10 @@ struct ExitState {
   Published<std::uint32_t> unread_device;    // A TAP that drops all packets, as nobody reads it. 0 is none.
   Published<std::uint32_t> rerouted_at;      // See send_by_route().
   Published<bool> probes_by_print;
-  Published<bool> has_shown_print;          // Such a probe has been seen to leave.
-  std::atomic<std::uint32_t> longest_wait;  // For the WaitGauge, in kWaitSteps, rounded up.
+  Published<bool> has_shown_print;           // Such a probe has been seen to leave.
+  std::atomic<std::uint32_t> longest_wait;   // For the WaitGauge, in kWaitSteps, rounded up.
+  std::atomic<std::uint32_t> shortest_wait;  // Each is 0 until a timed packet has left.
+  Published<bool> has_timed_one;             // As it went in.
 };
 
 // What a picked packet has left for the next of its cap that the daemon decides.

@@ -248,8 +248,7 @@ std::size_t QueueWatch::read_queues() {
     if (scope == Scope::kClass && held.bytes > 0) queues.in_classes.push_back(held);
     Instant oldest = listed_at;
     for (const KernelQueue& one : queues.in_classes) oldest = std::min(oldest, one.oldest);
-    queues.classes += scope == Scope::kClass ? 1 : 0;
-    waits_.set_seen(header.tcm_ifindex, {all.oldest, listed_at - oldest, queues.classes > 1});
+    waits_.set_seen(header.tcm_ifindex, {all.oldest, listed_at - oldest});
     queues.may_drop_later |= !drops_only_newcomers(qdisc.kind);
     queues.is_timed |= qdisc.kind == "fq" || qdisc.kind == "etf" || qdisc.kind == "taprio";
   };

@@ -33,7 +33,6 @@ class QueueWatch {
     std::uint32_t new_drops = 0;  // Since the last look.
     Instant empty_at = kLongAgo;
     Duration longest_wait = Duration::max();  // Since the last look.
-    std::size_t classes = 0;
     bool is_per_ring = false;             // The root has a child for each of the driver's transmit queues.
     bool may_drop_later = false;          // Some qdisc may drop a packet that it has taken.
     bool is_timed = false;                // Some qdisc sends by delivery time.

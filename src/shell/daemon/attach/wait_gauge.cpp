@@ -36,33 +36,57 @@ void WaitGauge::set_exits(std::vector<Exit> exits) {
 
 void WaitGauge::set_seen(int device, Seen seen) {
   const std::scoped_lock lock(mutex_);
-  wrapped_at(timings_, device).seen = seen;
+  Timing& timing = take_waits(device);
+  if (timing.steps != 0) seen.oldest = timing.seen.oldest;  // The look has waited since it read the counters.
+  timing.seen = seen;
 }
 
-WaitGauge::Timing& WaitGauge::follow(Instant now, int device) {
+WaitGauge::Timing& WaitGauge::take_waits(int device) {
   Timing& timing = wrapped_at(timings_, device);
   std::atomic<std::uint32_t>& longest = wrapped_at(program_.shared->exits, device).longest_wait;
-  if (longest.load() == 0) return timing;
-  const std::uint32_t steps = longest.exchange(0);
-  const Duration wait = steps * ExitState::kWaitStep;
-  timing.seen.oldest = wait <= kNoWait ? kNever : now - wait;
-  timing.steps = std::max(timing.steps, steps);
-  timing.steps_since_taken = std::max(timing.steps_since_taken, steps);
+  if (longest.load() != 0) timing.steps = std::max(timing.steps, longest.exchange(0));
+  return timing;
+}
+
+// Packets from before the wait have no times, and a queue that stands still shows none. So the device is
+// taken to hold its oldest packet until a later one has left.
+const WaitGauge::Timing& WaitGauge::follow(Instant now, int device) {
+  Timing& timing = take_waits(device);
+  ExitState& exit = wrapped_at(program_.shared->exits, device);
+  Instant& oldest = timing.seen.oldest;
+  if (exit.has_timed_one.get()) {
+    exit.has_timed_one.set(false);
+    timing.entered_at = now;
+    if (exit.has_queue.get()) oldest = std::min(oldest, now - kNoWait);
+  }
+  if (exit.shortest_wait.load() != 0) {
+    oldest = now - exit.shortest_wait.exchange(0) * ExitState::kWaitStep;
+    if (timing.entered_at <= oldest + kNoWait + kCheckGap) oldest = kNever;  // The last one has left.
+  }
+  if (timing.entered_at < timing.collected_at) {
+    if (now > timing.collected_at + kListensOnFor) oldest = kNever;  // No member adds to that backlog.
+  } else if (oldest != kNever) {
+    timing.stood = std::max(timing.stood, now - oldest);
+  }
   return timing;
 }
 
 void WaitGauge::collect(Instant now, int device) {
   const std::scoped_lock lock(mutex_);
-  Timing& timing = follow(now, device);
+  Timing& timing = take_waits(device);
   timing.collected_at = now;
-  timing.steps = 0;
+  timing.collected_steps = std::max(timing.collected_steps, std::exchange(timing.steps, 0));
+  timing.stood = {};
+  timing.seen.oldest = kNever;
+  std::atomic<std::uint32_t>& shortest = wrapped_at(program_.shared->exits, device).shortest_wait;
+  if (shortest.load() != 0) shortest = 0;
 }
 
 // If no timed packet has left, another filter may have erased their times.
 Duration WaitGauge::take_longest_wait(int device, Instant since) {
   const Instant from = listens_from_;
   const std::scoped_lock lock(mutex_);
-  const std::uint32_t steps = std::exchange(wrapped_at(timings_, device).steps_since_taken, 0);
+  const std::uint32_t steps = std::exchange(wrapped_at(timings_, device).collected_steps, 0);
   if (steps == 0 || from == kNever || from != listens_from_.load()) return Duration::max();
   return steps * ExitState::kWaitStep + (std::max(from, since) - since);
 }
@@ -72,25 +96,13 @@ Duration WaitGauge::take_longest_wait(int device, Instant since) {
 double WaitGauge::part_for(Instant now, int device) {
   using Scope = QueueSurcharge::Scope;
   const Timing& timing = follow(now, device);
-  const Seen& seen = timing.seen;
-  const Duration timed = timing.steps * ExitState::kWaitStep;
-  const Duration unwatched = now - timing.collected_at;
-  if (unwatched <= kNoWait) return 0;
+  const Duration fresh =
+      std::min(timing.steps * ExitState::kWaitStep - timing.seen.in_classes, now - timing.collected_at);
 
-  // The queue's bytes are unknown, so all caps pay. One that is under half full loses nothing to another
-  // class.
-  const Duration fresh = std::min(timed - seen.in_classes, unwatched);
-  const double part =
-      fresh <= kNoWait ? 0 : std::min(QueueSurcharge::part_for(Scope::kClass, to_seconds(fresh)), 0.5);
-  if (seen.has_several_classes) return part;
-
-  // Packets from before the wait have no times, and a queue that stands still shows none.
-  const ExitState& exit = wrapped_at(program_.shared->exits, device);
-  const bool none_has_left = timed == 0s && exit.is_used.get() && exit.has_queue.get();
-  const Instant oldest =
-      std::min(seen.oldest, none_has_left ? std::max(listens_from_.load(), timing.collected_at) : now);
-  const Duration wait = std::max(timed, now - std::min(oldest, now));
-  return wait <= kNoWait ? part : std::max(part, QueueSurcharge::part_for(Scope::kDevice, to_seconds(wait)));
+  // The queue's bytes are unknown, so all caps pay. One that is under half full loses nothing to a class.
+  const double in_class = std::min(QueueSurcharge::part_for(Scope::kClass, to_seconds(fresh)), 0.5);
+  const double in_device = QueueSurcharge::part_for(Scope::kDevice, to_seconds(timing.stood));
+  return std::max(fresh > kNoWait ? in_class : 0, timing.stood > kNoWait ? in_device : 0);
 }
 
 void WaitGauge::raise_surcharges(Instant now) {

@@ -35,7 +35,6 @@ class WaitGauge {
   struct Seen {
     Instant oldest = kNever;  // Of the packets in its queue as a whole.
     Duration in_classes{};    // So long a wait is no sign of a new stall.
-    bool has_several_classes = false;
   };
   void set_seen(int device, Seen seen);
 
@@ -47,12 +46,15 @@ class WaitGauge {
   struct Timing {
     Seen seen;  // Its `oldest` moves on as timed packets leave.
     Instant collected_at;
-    std::uint32_t steps = 0;              // The longest wait since then,
-    std::uint32_t steps_since_taken = 0;  // and since take_longest_wait().
+    std::uint32_t steps = 0;            // The longest wait since then,
+    std::uint32_t collected_steps = 0;  // and before then, for take_longest_wait().
+    Instant entered_at = kLongAgo;      // The last member's packet had gone in by then.
+    Duration stood{};  // The longest that the whole device has held such packets since `collected_at`.
   };
 
   void run(const std::stop_token& stop);
-  Timing& follow(Instant now, int device);
+  Timing& take_waits(int device);
+  const Timing& follow(Instant now, int device);
   [[nodiscard]] double part_for(Instant now, int device);
   void raise_surcharges(Instant now);
 

@@ -11,6 +11,7 @@ namespace tidegate::attach {
 class EntryTime {
  public:
   static void put_on(Packet& packet) {
+    wrapped_at(shared().exits, packet.ifindex).has_timed_one.update(true);
     if (packet.tc_index == 0) packet.tc_index = kForm + now() / kStep % kSteps * kUnit;
   }
 
@@ -30,6 +31,8 @@ class EntryTime {
     const std::uint32_t entered =
         is_probe ? wrapped_at(shared().probes, index).serial.get() / kStep : index / kUnit;
     const std::uint32_t steps = (now() / kStep - entered) % kSteps + 1;
+    if (std::uint32_t seen = exit.shortest_wait.load(); seen == 0 || steps < seen)
+      exit.shortest_wait.compare_exchange_strong(seen, steps);
     if (std::uint32_t seen = exit.longest_wait.load(); steps > seen)
       exit.longest_wait.compare_exchange_strong(seen, steps);
     return 0;
