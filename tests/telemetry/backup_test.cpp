@@ -93,6 +93,24 @@ class BackupTest : public UsageTest {
   const consensus::RegionId lost = region.id();
 };
 
+TEST_F(BackupTest, HasEachSumOnceThoughItsReplicaMendsADamagedIntervalMeanwhile) {
+  run_into_next_interval(5);
+  const Span past{FakeRegion::kStart, interval_of(region.now())};
+  const auto before = bytes_of(region.usage(0, {.name = "acme"}, past).value().report);
+  region.disk(kA0).run("UPDATE intervals SET coverage = x'ffff' WHERE start = 1800000000");
+
+  PartReader reader = PartReader::after("").value();
+  int failures = 0;
+  for (absl::StatusOr<bool> step = false; !step.value_or(false) && failures < 100; region.run(100ms)) {
+    step = region.hub(0).back_up(region.time_at(kA0), {region.id()}, reader);
+    failures += step.ok() ? 0 : 1;
+  }
+  ASSERT_GT(failures, 0);
+  create_anew(0);
+  ASSERT_TRUE(restore({reader.part()}).ok());
+  EXPECT_EQ(bytes_of(region.usage(0, {.name = "acme"}, past).value().report), before);
+}
+
 TEST_F(BackupTest, BringsBackTheBillsAndTheirGapsAfterTheLossOfEveryDisk) {
   region.kill(kS1);
   region.run(20s);

@@ -28,12 +28,13 @@ absl::StatusOr<bool> Hub::back_up(Instant now, RegionIdentity region, PartReader
   if (reconciler_.follows_restore())
     return absl::UnavailableError("this replica is still copying restored usage");
   absl::StatusOr<bool> is_complete = storage_failure();
-  survive(complain_, [&] {
+  const bool was_read = survive(complain_, [&] {
     UsageQuery bills = gap_query(now);
     bills.earlier_region = earlier_region(region.first_serial);
     bills.unfollowed = unfollowed(now, bills.horizon);
     is_complete = reader.step(book_, region, bills, clock_.second_at(now));
   });
+  if (!was_read) reader.start_over();
   return is_complete;
 }
 
@@ -46,8 +47,12 @@ absl::StatusOr<bool> Hub::restore(Instant now, RegionIdentity region, PartWriter
     if (is_complete.value_or(false)) database_.flush();
   });
   if (writer.result().added() + writer.result().left_out() > 0) restore_notices_ = kRestoreNotices;
+  if (!stored) {
+    writer.start_over();
+    return storage_failure();
+  }
   if (is_complete.value_or(false)) tell_of_restore();
-  return stored ? is_complete : storage_failure();
+  return is_complete;
 }
 
 // Peers otherwise compare only their last hours. An inventory that nobody asked for has them compare all.

@@ -135,6 +135,7 @@ void doubt_time_since(UsageBook& book, const wire::UsagePart& part, Second now, 
 
 absl::StatusOr<PartReader> PartReader::after(std::string_view cursor, std::size_t bytes) {
   PartReader reader;
+  reader.cursor_ = cursor;
   reader.most_bytes_ = bytes;
   if (cursor.empty()) return reader;
   std::int64_t number = 0;
@@ -145,6 +146,8 @@ absl::StatusOr<PartReader> PartReader::after(std::string_view cursor, std::size_
   if (cursor[0] == 'i') reader.before_ = number;
   return reader;
 }
+
+void PartReader::start_over() { *this = after(cursor_, most_bytes_).value(); }
 
 bool PartReader::step(UsageBook& book, RegionIdentity region, const UsageQuery& bills, Second now) {
   if (names_after_) {
@@ -212,6 +215,12 @@ absl::StatusOr<PartWriter> PartWriter::of(wire::UsagePart part) {
   writer.result_.set_intervals(part.intervals_size());
   writer.part_ = std::move(part);
   return writer;
+}
+
+void PartWriter::start_over() {
+  checked_names_ = taken_names_ = taken_intervals_ = 0;
+  has_tenures_ = is_contradicted_ = false;
+  result_.clear_left_out();
 }
 
 // Whether the backup is of books that these have replaced, as after the loss of every disk.

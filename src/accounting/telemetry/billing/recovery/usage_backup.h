@@ -29,12 +29,14 @@ class PartReader {
 
   // `bills` says what this replica's reports go by. Returns whether the part is complete.
   bool step(UsageBook& book, RegionIdentity region, const UsageQuery& bills, Second now);
+  void start_over();  // After a step that has thrown.
   [[nodiscard]] wire::UsagePart& part() { return part_; }
 
  private:
   void read_names(UsageBook& book);
   bool read_interval(UsageBook& book, const UsageQuery& bills, Second now);
 
+  std::string cursor_;
   std::optional<Serial> names_after_ = 0;
   Second before_ = std::numeric_limits<Second>::max();
   std::size_t bytes_ = 0;
@@ -57,6 +59,7 @@ class PartWriter {
   // Returns whether the part is all in. It refuses another region's part, and changes nothing, if one of its
   // serials has another name here.
   absl::StatusOr<bool> step(UsageBook& book, RegionIdentity region, Second now);
+  void start_over();  // After a step that has thrown. No part counts twice.
   [[nodiscard]] const wire::UsageRestored& result() const { return result_; }
 
  private:
