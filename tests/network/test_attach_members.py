@@ -11,7 +11,8 @@ import time
 import unittest
 
 from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
-from flows import CAP, STRICT, Flow, OffloadedFlow, answers, fullest_second, socket_on
+from flows import CAP, STRICT, Flow, OffloadedFlow, answers, course_of, fullest_second, socket_on
+from host import floor
 from network import enter_own_namespaces, eventually, run
 from router_test import RouterTest
 from wiring import count_forwarded
@@ -53,7 +54,9 @@ class BetweenMembers(RouterTest):
             time.sleep(0.08)
             self.router.nodes["a0"].send_signal(signal.SIGCONT)
             time.sleep(1.5)
-        self.expect_full_cap(flow)
+        self.assertLessEqual(fullest_second(flow), STRICT * CAP, course_of(flow))
+        with floor(self):
+            self.assertGreater(fullest_second(flow), 0.8 * CAP)
 
     def test_packets_keep_their_order_when_the_first_have_waited_for_arp(self):
         self.lay_members("20Mbps", "10Gbps")
