@@ -207,6 +207,16 @@ TEST_F(Sealed, ARevokedKeyIsCutOffAtOnceAndTheNextOneWorks) {
   EXPECT_TRUE(reaches(server, allocator) && reaches(peer, server));
 }
 
+// As when an allocator replays its log, in which that server was removed and added again.
+TEST_F(Sealed, AHolderOfTheClusterKeyIsReachedThoughItsSerialRoseDuringTheHandshake) {
+  End holder(kS2, cluster_keys());
+  const std::string hello = seal(allocator, holder, "a message");
+  allocator.sessions.set_serials({{kS2, 50}});
+  carry(hello, allocator, holder);
+  now += 1s;
+  EXPECT_TRUE(reaches_soon(allocator, holder));
+}
+
 TEST_F(Sealed, TwoPeersTellAServerOfItsRevocationAsOneAllocatorDoes) {
   for (const NodeId id : {kS1, kS1, kS3}) {
     EXPECT_FALSE(server.sessions.is_revoked());

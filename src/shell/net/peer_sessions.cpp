@@ -199,9 +199,11 @@ Opened PeerSessions::on_hello(Instant now, const Credentials& own, std::string_v
   }
   if (own.is_revoked(greeting->pairing.warrant.peer))
     return {Verdict::kRefused, {peer_}, {greeting->answer(SealedKind::kRevocation, greeting->nonce)}};
+  // A Hello keeps its nonce even if its guess at this node's serial has risen, which voids the old Welcome.
   const auto known = std::ranges::find_if(offered_, [&](const Session& offer) {
     return offer.hello_nonce == greeting->nonce && offer.keys.warrant.key == greeting->pairing.warrant.key &&
-           offer.keys.warrant.peer == greeting->pairing.warrant.peer;
+           offer.keys.warrant.peer == greeting->pairing.warrant.peer &&
+           offer.welcome.substr(kBodyAt).starts_with(greeting->pairing.serials());
   });
   if (known != offered_.end()) return {Verdict::kHandshake, {peer_}, {known->welcome}};
   const std::string nonce = random_bytes(kNonceBytes);
