@@ -26,6 +26,12 @@ that much unused for a second, as for a queue in the kernel.
 
 **Cost.** A full source gives up as much of a second as it has waiting: 2% for a standing queue of 20 ms. Any packet that has waited at a port's outgoing hook costs one more lookup.
 
-**What is left.** If the router masquerades between two members with no destination NAT, the daemon cannot tell whose the source was. That is by reading.
+**What is left.** A tester (a model) measured these, with one server. Each has an expected failure, `test_known_issue_nor_*`.
+
+| scene | fullest second | likely cause, by reading |
+| --- | --- | --- |
+| The router masquerades between the two members with no destination NAT, and the allocator is paused for 0.2 s | 119% | The daemon cannot tell whose the source was |
+| The allocator is paused for 0.2 s, runs for 3 or 30 ms, and is paused for 0.9 s | 114 to 115%, in four runs of six | The server goes over to its even share within that second |
+| In an outage, another member's traffic to the destination ends | 102 to 105% | Only an owner, or a server's peers, keep its reserve unused. Its own even share is not cut |
 
 **Tests.** `test_packets_that_have_waited_for_the_destination_do_not_pass_the_sources_cap`, `SecondWaits.*` and `BacklogRoom.IsKeptForASecondAfter*`.

@@ -10,7 +10,8 @@ import sys
 import time
 import unittest
 
-from attached_router import GATEWAYS, MEMBERS, OUTSIDE, attach_program, skip_without_bpf
+from attached_router import (GATEWAYS, MEMBERS, NEIGHBOUR, OUTSIDE, attach_program, masquerade,
+                             skip_without_bpf)
 from flows import CAP, STRICT, Flow, OffloadedFlow, answers, course_of, fullest_second, socket_on
 from host import floor
 from network import enter_own_namespaces, eventually, run
@@ -18,6 +19,7 @@ from router_test import RouterTest
 from wiring import count_forwarded
 
 STRANGER = "198.51.100.3"  # In no group.
+MOST_WITH_WAITS = 1.6  # In caps of the source. The destination's cap keeps a second below that.
 
 
 class BetweenMembers(RouterTest):
@@ -39,9 +41,14 @@ class BetweenMembers(RouterTest):
         self.expect_bill("ingress", flow, group="shop")
         eventually(lambda: self.billed("egress") == crossed(), 20)
 
-    def test_packets_that_have_waited_for_the_destination_do_not_pass_the_sources_cap(self):
-        """They have paid it, and leave on top of later ones once the other cap has a slice."""
-        self.lay_members("20Mbps", "24Mbps")
+    def pause_allocator(self, seconds, meanwhile=lambda: None):
+        self.router.nodes["a0"].send_signal(signal.SIGSTOP)
+        meanwhile()
+        time.sleep(seconds)
+        self.router.nodes["a0"].send_signal(signal.SIGCONT)
+
+    def flow_that_turns_to_an_idle_member(self, pause_s, later_pause_s=0):
+        """Its packets pay the source's cap, and leave on top of later ones once the other cap has a slice."""
         run(f"ip address add {STRANGER}/24 dev eth0", "internet")
         self.assertTrue(all(answers("router", address) for address in (STRANGER, OUTSIDE[0])))
         ends = ("customer", MEMBERS[0]), ("internet", "0.0.0.0")
@@ -49,14 +56,41 @@ class BetweenMembers(RouterTest):
         flow.target = (STRANGER, flow.target[1])
         with flow:
             time.sleep(1.5)
-            self.router.nodes["a0"].send_signal(signal.SIGSTOP)
-            flow.target = (OUTSIDE[0], flow.target[1])
-            time.sleep(0.08)
-            self.router.nodes["a0"].send_signal(signal.SIGCONT)
+            self.pause_allocator(pause_s, lambda: setattr(flow, "target", (OUTSIDE[0], flow.target[1])))
+            if later_pause_s:
+                time.sleep(0.01)
+                self.pause_allocator(later_pause_s)
             time.sleep(1.5)
+        return flow
+
+    def test_packets_that_have_waited_for_the_destination_do_not_pass_the_sources_cap(self):
+        self.lay_members("20Mbps", "24Mbps")
+        flow = self.flow_that_turns_to_an_idle_member(0.08)
         self.assertLessEqual(fullest_second(flow), STRICT * CAP, course_of(flow))
         with floor(self):
             self.assertGreater(fullest_second(flow), 0.8 * CAP)
+
+    def test_known_issue_nor_do_they_if_the_router_masquerades(self):
+        self.lay_members("20Mbps", "24Mbps")
+        masquerade()
+        self.expect_known_excess(fullest_second(self.flow_that_turns_to_an_idle_member(0.2)), MOST_WITH_WAITS)
+
+    def test_known_issue_nor_if_the_allocator_then_stalls_again(self):
+        self.lay_members("20Mbps", "24Mbps")
+        flow = self.flow_that_turns_to_an_idle_member(0.2, later_pause_s=0.9)
+        self.expect_known_excess(fullest_second(flow), MOST_WITH_WAITS)
+
+    def test_known_issue_nor_in_an_outage_when_a_queue_at_the_destination_empties(self):
+        self.lay_members("20Mbps", "30Mbps")
+        self.router.tidegate(f"group set acme --members {MEMBERS[0]} --wait")
+        self.router.nodes["a0"].kill()
+        eventually(lambda: self.router.ask("readyz") == (200, "headless\n"))
+        with Flow(MEMBERS[0], 2 * CAP) as flow:
+            time.sleep(1)
+            with Flow(NEIGHBOUR, 0.6 * CAP):
+                time.sleep(1.5)
+            time.sleep(1)
+        self.expect_known_excess(fullest_second(flow), MOST_WITH_WAITS)
 
     def test_packets_keep_their_order_when_the_first_have_waited_for_arp(self):
         self.lay_members("20Mbps", "10Gbps")
