@@ -273,6 +273,24 @@ TEST_F(Quotas, AGroupThatAnImportBringsBackKeepsItsTopUps) {
   }
 }
 
+TEST_F(Quotas, ALaterBackupOfAnotherRegionBringsItsTopUpsAndItsCount) {
+  run(top_up(1));
+  const auto restore = [&](std::int64_t made_at, std::uint64_t bytes) {
+    std::vector<ImportRow> rows = rows_of(machine->view().groups);
+    wire::QuotaMonth& month = *rows.front().spec.mutable_passing()->mutable_quota();
+    month.set_carried_at(made_at);
+    month.set_extra(bytes);
+    month.mutable_carried()->set_egress(bytes);
+    Import restoring(std::move(rows), ImportMode::kReplace, {});
+    restoring.as_restore();
+    import(std::move(restoring));
+    return std::pair(acme()->passing.month->extra(), acme()->passing.month->carried().egress());
+  };
+  EXPECT_THAT(restore(100, 50), testing::Pair(50, 50));
+  EXPECT_THAT(restore(200, 900), testing::Pair(900, 900));
+  EXPECT_THAT(restore(100, 50), testing::Pair(900, 900));
+}
+
 TEST_F(Quotas, ANamesakeThatIsMadeMeanwhileGetsNoneOfThoseTopUps) {
   std::vector<ImportRow> rows = {{"acme", acme()->spec()}};
   run(top_up(5'000));

@@ -15,6 +15,19 @@
 #include "config/state/settings.h"
 
 namespace tidegate {
+namespace {
+
+// An earlier restore may have brought an older backup of the same other region.
+wire::QuotaMonth with_later_backup(wire::QuotaMonth live, const wire::QuotaMonth& restored) {
+  if (restored.until_unix_ms() != live.until_unix_ms() || restored.carried_at() <= live.carried_at())
+    return live;
+  live.set_extra(std::max(live.extra(), restored.extra()));
+  live.set_carried_at(restored.carried_at());
+  *live.mutable_carried() = restored.carried();
+  return live;
+}
+
+}  // namespace
 
 void Group::derive_limits() {
   const std::uint64_t serial = limits.serial;
@@ -37,7 +50,7 @@ void Group::succeed(const Group* live, bool is_from_backup) {
   const bool lives_on = live != nullptr && live->limits.serial == limits.serial;
   if (!is_from_backup) passing = live != nullptr ? live->passing : PassingStates{};
   if (lives_on && live->passing.month) {
-    passing.month = live->passing.month;
+    passing.month = Boxed(with_later_backup(*live->passing.month, *passing.month));
     hold_pool(live->plan, *live->passing.month, plan, passing);
   }
   tokens = lives_on ? live->tokens : GroupTokens();
