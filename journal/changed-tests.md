@@ -710,3 +710,12 @@ Only their author has read these.
 | `OtherVersion.*`, `TransportTest.RefusesFramesOfAnotherVersion*`, `WithoutTcp.OnlyShortAnswersDoAtTheFirstLevel`, `ColdStartTest.NoDateMovesBeforeLevelTwo*`, and `Reserves.*` at level 1 | They are deleted | So is what they tested. `FrameTest.RefusesEveryFlippedBit*` covers another version |
 | `SessionStory.TheAloneRateRisesOnlyWithANewSession` | It is `*OnlyOnceTheOwnerHasTheRoster` | It ran at level 1. From level 2, an owner that follows the roster tells its servers. The rate must still not rise before |
 | `OldSplit.AnImportWithAllItsStepsRaisesNoDoubt` | It expects one more version | The level rises by itself. A fork would leap |
+
+## Two new tests that could fail by timing
+
+A tester (a model) found both by stopping the nodes at random, and proposed these changes.
+
+| test | what has changed | why |
+| --- | --- | --- |
+| `test_packets_that_have_waited_for_the_destination_*` | It judges the cap and the floor, and no order | Its packets go to two addresses, so they are two flows. It failed in 1 run of 28 |
+| `NewPlace.ABackupBringsTheBillBack*` | The new region is created 6 s later. The assertions stand | It failed in 1 run of 36, by reading because both regions had the same second. The command then leaves that interval out, and says so |

@@ -108,6 +108,7 @@ TEST_F(NewPlace, ABackupBringsTheBillBackAfterTheLossOfEveryDisk) {
   std::int64_t bytes = 0;
   ASSERT_TRUE(wait_until(kPatience, [&] { return (bytes = billed()) > 0; }));
   allocator.reset();
+  std::this_thread::sleep_for(6s);  // The two regions must share no second: see kMostRecordedAhead.
 
   std::filesystem::remove_all(scratch.path() / "disks" / "s0");
   found_empty();
