@@ -695,7 +695,7 @@ offering the cap, and [one flow did not](bugs/one-flow-backs-off.md) in one run 
 
 ## For quotas and customers' tokens
 
-Only their author has read these.
+These, and those of the sections before and after, have had [a second reader](checks-routers-last.md#the-changed-tests).
 
 | test | what has changed | why |
 | --- | --- | --- |
