@@ -150,6 +150,7 @@ Where a page speaks of a *review* or a *tester*, that was a language model which
 - [breaking-fixes](breaking-fixes.md): Attempts to break each batch of fixes.
 - [changed-tests](changed-tests.md): A review of every test that was changed.
 - [checks-networks-and-keys](checks-networks-and-keys.md): An independent check of two networks, outage policies, keys and the upgrade from 0.5.0.
+- [checks-backups-and-levels](checks-backups-and-levels.md): An independent check of usage in backups, quotas and the oldest level.
 - [checks-routers-last](checks-routers-last.md): An independent check of second waits, late looks and reloads, and a second reading of the changed tests.
 - [guards-checked](guards-checked.md): Fuzzers, sanitizers and limits before 0.3.0.
 - [baseline](baseline.md): Early commits against the first working version. **Superseded** by [the current figures](../docs/performance.md).
