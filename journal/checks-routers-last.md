@@ -10,7 +10,7 @@ Old and new ran side by side on four shared cores, at a load of 45 to 90 on 32, 
 | [The surcharge of a late look](bugs/router-passed-its-cap-in-ci.md) took a shaper's only class for the whole device, and let the router's own backlog age | A cap at 40% got a tenth to a third. Old lost nothing | Mended, and played again: 98 to 100% |
 | [A second wait](bugs/second-wait-passes-the-first-cap.md) still passes the source's cap under masquerading, after a second stall of the allocator, and in an outage | 119, 115 and 105%. Old is alike in the first and the last | **Open**, with expected failures |
 | The new test of second waits asked for order between two flows | It failed in 1 of 28 runs with nodes stopped at random for up to 0.12 s | Mended |
-| `NewPlace.ABackupBringsTheBillBack*` had its interval left out by the restore | 1 of 36 runs with nodes stopped for up to 0.25 s, and 0 of 52 without | Not traced. It founds the new region within a second of the backup, and a record can be 5 s ahead |
+| `NewPlace.ABackupBringsTheBillBack*` had its interval left out by the restore | 1 of 36 runs with nodes stopped for up to 0.25 s, and 0 of 52 without | It now founds the new region 6 s after the backup, and passed 130 of 130 such runs. The cause is by reading: a record can be 5 s ahead |
 | The customer's table of operations lacked the two for usage in backups | By reading | Mended |
 | If either process stands still in the tens of milliseconds of a reload's handover, nothing takes over | No traffic and no answer for the 5 s that were watched. Old is alike | **Open**, with no test |
 | [One host that keeps opening connections, each with 2,000 requests whose answers it does not read](bugs/idle-connections-lock-out.md), starves another host's probes | `/readyz` took over 0.5 s for nearly all 10 s. Old is alike | **Open**, with no test |
@@ -46,6 +46,7 @@ One of about 20 closely probed reloads cut a probe that the old process had acce
 | `test_keeps_it_too_if_that_wait_*` | As strict. Its shaper gained an idle class |
 | `test_packets_that_have_waited_for_the_destination_*` | It lost the order between two flows, which nothing promises. The cap and the floor stand |
 | `CustomerTest.ItExpiresDiesWithItsGroup*`, `NewPlace.ARestoredRegion*` | As strict |
+| `NewPlace.ABackupBringsTheBillBack*` | The same assertions, in an easier scene: no test founds a region in the second of its backup. This reader proposed that change, and that of the order above |
 | `Quotas.AGroupThatAnImportBringsBack*`, `ReleasedRegion.*`, `OldSplit.*`, `SessionStory.TheAloneRateRises*` | Stricter: the same checks or their present form, and more |
 | `BadDisk.*`, the observers' tests, `verdicts_test.cpp`, the second checker's judge | Moved or renamed. A comparison of their sorted lines shows no check gone |
 | The tests of concentrators and of level 1 | Gone with their code |
