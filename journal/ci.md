@@ -104,3 +104,18 @@ Two runs of the second checker on a loaded machine broke a floor: `nodes` on sev
 A second reader found that `SKIP_IF_STARVED` is met by one second of 10% stolen time on one core, which a busy host nearly always has. It skips only runs that the lab calls invalid.
 
 The whole of `.ci/run` then ran on `5318af85`, and **failed** in two of 102 suites, each for [a cap that was passed](bugs/router-passed-its-cap-in-ci.md). One floor of the standby's suite was invalid for stolen time.
+
+## The last failures, traced
+
+CI refused `7a1c2e54` for one test, and the run before had failed two others. All three were the product's faults, and none was noise.
+
+| test | cause | what found it |
+| --- | --- | --- |
+| The standby's routes | [A reload failed `/readyz`](bugs/reload-withdraws-routes.md), every time | Reading the floor that had been called invalid |
+| 102% between two members | [A wait for the second cap](bugs/second-wait-passes-the-first-cap.md) | Reading the packet's path, and pausing the allocator |
+| 113% in a layout | [A stall during a wait for Linux's lock](bugs/router-passed-its-cap-in-ci.md) | A private lock that stood in for Linux's |
+
+Forty plain reruns had shown neither leak. Making the suspected condition showed each within minutes. A tester also stopped the nodes at random under every new test, and [found two](changed-tests.md#two-new-tests-that-could-fail-by-timing) that could fail by timing.
+One run of a changed test proves little: one that failed two times in three had passed its first.
+
+`scripts/test` now repeats the failures at its end, as the nodes' logs had buried them. On `2605a7d5`, lint passed, and so did all 102 suites on 18 cores beside other work, with no invalid floor.
