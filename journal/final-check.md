@@ -59,6 +59,7 @@ These are on `071f019a`, but for the first three, on `2605a7d5`, which lacks onl
 | `--scripted nodes --attached` | tcx, XDP, relay | 60136 | 0.5% | Held |
 | `--scripted zones --attached` | tcx, XDP, relay | 60137 | 0.1% | **Broke:** one second of 89.8%, not starved. A cut-off server had left that cap a random demand of just its rate, in which a burst lost packets and a lull followed. The judge was left as it is |
 | `--upgrade-from` the real 0.5.0, `--attached` | tcx, XDP, relay | 60140 | 0.1% | Held |
+| `--scripted outages --attached` | tcx, XDP, relay | 60139 | 0.6% | Held |
 
 **`nodes` and `outages` hold when they have cores.** The same two seeds on four cores missed floors in the table below.
 
@@ -140,7 +141,8 @@ All ran once, most on `7a1c2e54` and the floors on `3b5ce13c`, from a copy. None
 
     python3 tests/promises out/long --minutes 80 --servers 6 --seed 6014410
 
-It ran on `3b5ce13c`. **It did not pass whole.** Pieces are named by the last two digits of their seeds.
+It ran on `3b5ce13c`. **It ended after 80 minutes, with exit code 1:** 24 of 37 pieces held, among them the last 13. The fullest strict second had 100.13%, and 0.44% of its cores' time was stolen.
+Pieces are named by the last two digits of their seeds.
 
 | piece | result | stolen | cause |
 | --- | --- | --- | --- |
@@ -150,11 +152,11 @@ It ran on `3b5ce13c`. **It did not pass whole.** Pieces are named by the last tw
 | 24, 28, 31, 32 | Invalid: floors of 82 to 89.8% | 1.4% at most | Servers waited 310 to 840 ms of that second for a core. Two of them came just after nodes had restarted |
 | 27 | A ceiling had 89.8% | 1.3%, and 6% in that second | A server waited 247 ms for a core, and packets in no group took 64 ms |
 | 33 | Invalid: holds of 302 ms | 1.2% | All allocators had just woken, and a server waited 186 ms for a core |
-| The others up to 41 | Held | 2.1% at most | |
+| The others | Held | 2.1% at most | |
 
 **The run was touched once.** There was no time to start again. So 9 s into piece 19, the three spinning threads were moved to another core, and nodes that started later got the mended library. The two cores were then 20 to 30% idle.
 
-**Memory** has all but levelled off. From minute 46 to minute 69, the servers that never restart grew by 0.2 to 0.4 MB, to between 48 and 50, and the two such allocators by 1 and 2 MB, to 198.
+**Memory** passed the run's check of 2% a quarter, but is not quite flat. From minute 61 to minute 80, the servers that never restart grew by 0.2 to 0.8 MB, to between 48 and 50, and the two such allocators by 0.1 and 0.7 MB, to 198.
 Between minutes 18 and 20, the four servers that never restart each grew by 2 to 6 MB at once. That was the first piece in which no server reached an allocator, so that all held their packets for the longest time.
 Later outages added nothing, so it is probably the queues' high-water mark, like [the step in an earlier run](independent-check.md#eighty-minutes-on-d52105c2).
 
