@@ -10,7 +10,7 @@
 
 **Cost.** The daemon looks up each packet that it sends once more, and a small cap's packets leave in small calls: 3 full packets at 10 Mbps on 2 servers, and 1 on 96. At 10 Gbps on 96 servers with one thread a call still takes 64.
 
-**One frozen thread.** A call carries at least one packet, and below 1.5 Mbps one of 1,500 bytes was enough to pass 101%. The helper who listed the known bugs (a model) found that by reading.
+**One frozen thread.** A call carries at least one packet, and below 1.5 Mbps one of 1,500 bytes was enough to pass 101%. The reviewer who listed the known bugs (a model) found that by reading.
 A cap under 2 Mbps now keeps back what its slack lacks of such a packet, in `shared_bits()`. That needs no message and has no time limit. It costs 0.6% of 1 Mbps, and nothing from 2 Mbps up.
 `OneCall.OfOneFullPacket*` checks the sum. No real thread was frozen under so small a cap.
 

@@ -1,6 +1,6 @@
 # hold-ends-at-the-verdict: a late worker sent a packet however long it had been held
 
-**Found by** the helper who ran the long check of the promises (a model).
+**Found by** the reviewer who ran the long check of the promises (a model).
 
 **How it showed.** Piece 910754 of an 80-minute run held a packet for 702 ms, and 910766 for 302 ms.
 

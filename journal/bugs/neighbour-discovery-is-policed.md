@@ -21,7 +21,7 @@
 
 **Tests.** `FullCap.*`, `Forwarding.NeighbourDiscovery*` and `LibraryNeighbours.*`.
 
-**Small caps.** The helper who listed the known bugs (a model) noted that a worker whose part of the 0.2% is under 72 bytes exempts nothing. On 96 threads, that is every cap under 28 Mbps.
+**Small caps.** The reviewer who listed the known bugs (a model) noted that a worker whose part of the 0.2% is under 72 bytes exempts nothing. On 96 threads, that is every cap under 28 Mbps.
 By then minimums had a rank of their own, so the third option was cheap. Such a packet skips its lane, pays the cap, and takes that rank (`Worker::favour()`), as far as its sender's limits allow.
 `FullCap.PassesNeighbourDiscovery` failed before at 1 Mbps on four threads. The cost is that these packets are billed, as they were before, and can take up to their sender's allowance from the group's minimums.
 

@@ -1,6 +1,6 @@
 # A router forwards nothing while its server is down
 
-**Found by** the helper who listed the known bugs of 0.4.0 (a model), in the manual.
+**Found by** the reviewer who listed the known bugs of 0.4.0 (a model), in the manual.
 
 **How it showed.** After a crash and a start at once, nothing passed for 1.9 to 2.9 s, on three busy cores.
 

@@ -1,6 +1,6 @@
 # unsynced-files-stop-a-start: a power cut could empty the files that a node had started from
 
-**Found by** the helper who ran [regions on separate machines](../shards-on-separate-machines.md#faults) (a model).
+**Found by** the reviewer who ran [regions on separate machines](../shards-on-separate-machines.md#faults) (a model).
 
 **How it showed.** Once, the allocators did not start again after a power cut. No logs were kept, so the cause below is the only one that was found, and is not proved to be that run's.
 

@@ -1,6 +1,6 @@
 # A router does not see IP in some frames
 
-**Found by** the helper who listed the known bugs of 0.4.0 (a model), in the manual.
+**Found by** the reviewer who listed the known bugs of 0.4.0 (a model), in the manual.
 
 **How it showed.** A blocked member's packets crossed a bridge inside an Ethernet pseudowire over MPLS, and inside multilink PPP. By reading, so do those that PPP compresses or encrypts, and those that another XDP program or the card forwards.
 

@@ -1,6 +1,6 @@
 # At XDP, a packet that is left to the kernel is overtaken
 
-**Found by** the helper who listed the known bugs of 0.4.0 (a model), in the manual.
+**Found by** the reviewer who listed the known bugs of 0.4.0 (a model), in the manual.
 
 **How it showed.** Of a batch of 40 packets of one flow, three with IP options arrived last.
 
