@@ -719,3 +719,8 @@ A tester (a model) found both by stopping the nodes at random, and proposed thes
 | --- | --- | --- |
 | `test_packets_that_have_waited_for_the_destination_*` | It judges the cap and the floor, and no order | Its packets go to two addresses, so they are two flows. It failed in 1 run of 28 |
 | `NewPlace.ABackupBringsTheBillBack*` | The new region is created 6 s later. The assertions stand | It failed in 1 run of 36, by reading because both regions had the same second. The command then leaves that interval out, and says so |
+
+## A test that raced a server's start
+
+`BadDisk.AServerOnAnothersFile*` failed in a run of the tests on `d1dbf980`, and then in 16 of 98, as none of its packets had passed. It waited for `status` to call a restarted server ready.
+That still showed the stopped process's last heartbeat, at once in 28 of 28 runs, while the first packet passed a second later. The test now waits for that packet, and its assertions stand. It then passed 63 of 63.

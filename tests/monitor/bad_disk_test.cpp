@@ -138,7 +138,11 @@ TEST_F(BadDisk, AServerOnAnothersFileDoesNotBillItsTrafficAgain) {
   let_seconds_end();
   fault({"stop", "s0"});  // So that its next statement begins after the last of s1.
   fault({"start", "s0"});
-  ASSERT_TRUE(wait_until(kPatience, [&] { return get("/v1/status")["servers"][0]["ready"] == true; }));
+  // `status` may still have the last process's word that it is ready.
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    send_for(100ms);
+    return sunk_bytes > 0;
+  }));
   send_for(1s);
   let_seconds_end();
   fault({"stop", "s0"});
