@@ -214,3 +214,16 @@ and in four of the fifteen raised runs of the table before. It seems to come mor
 
 **A packet's time was not lowered.** In a profile of 96 servers, sending takes 20% of the samples, reading 10%, and no function of the relay's own over 1%. The best lead is that
 traffic under 2,000 packets a second is traced whole, so that each send has two reads of the error queue. Those guard the bills and the cap, and were left alone.
+
+## The guard after the booster
+
+`scripts/bench guard` ran twice against `7a1c2e54`, on the same source, on 32 cores. **The first run said that it is worse,** and that is not traced. Each cell reads *old / new*.
+
+| | `f8e89981`, seed 24100941 | `d1dbf980`, seed 24107733 |
+| --- | --- | --- |
+| Verdict | Worse | No regression |
+| The fleet's late loss at 100%, % | 0.49 and 1.83 / 3.12 and 5.24 | 0.56 / 0.50 |
+| Its leases lost at 300% | 160 / 1 | 88 / 2 |
+| Small caps' groups with room at 200%, loss in % | 5.2 / 7.9 | 4.7 / 7.1 |
+
+Quick plans went with the concentrators, and their absence was not measured by itself. Nor was the slower rejoin of 256 servers since encryption examined.
